@@ -1,4 +1,4 @@
-// An NPC that has stepped early gains no step from a takeover, whatever else fails meanwhile.
+// A takeover or a handoff changes no step of an NPC, whatever else fails meanwhile.
 #include "tests/simulator/scripted_city.h"
 
 namespace nimbara {
@@ -67,6 +67,42 @@ TEST_P(DoubleFailureStepTest, SuccessorPausesBeyondItsCatchUp) {
 
 INSTANTIATE_TEST_SUITE_P(, DoubleFailureStepTest,
                          testing::Values(0, 2, 4, 6, 9, 12, 16, 22, 30, 50, 100, 200, 450, 550));
+
+// The parameter is the time in ms for which the followers can't elect a leader.
+using LostGrantStepTest = testing::TestWithParam<int>;
+
+TEST_P(LostGrantStepTest, PlannedHandoffChangesNoStep) {
+  WorldBuilder builder = make_uniform_world();
+  const ObjectId crossing_npc =
+      builder.add_driving_npc(make_pose(150, 150), make_pose(500, 500), 20'000);
+  const ObjectId reference_npc =
+      builder.add_driving_npc(make_pose(10, 10), make_pose(360, 360), 20'000);
+  ScriptedCity city(1, builder.get_world(), {});
+  const auto measure_lead = [&] {
+    city.wait_until("equal ticks", [&] {
+      return city.get_object(crossing_npc).tick == city.get_object(reference_npc).tick;
+    });
+    return city.get_object(crossing_npc).pose.position.x -
+           city.get_object(reference_npc).pose.position.x;
+  };
+  city.cluster.run_for(1s);
+  const std::int32_t initial_lead = measure_lead();
+  const Epoch epoch = city.get_object(crossing_npc).epoch;
+  city.wait_until("the handoff", [&] { return city.get_object(crossing_npc).epoch > epoch; });
+
+  SimulatedHost& leader = *city.find_leader()->host;
+  city.cluster.get_network().block(leader, *city.find_owner(crossing_npc));
+  for (const SimulatedCity::Replica& replica : city.replicas) replica.host->pause();
+  leader.kill();
+  city.cluster.run_for(1ms * GetParam());
+  for (const SimulatedCity::Replica& replica : city.replicas) replica.host->resume();
+  city.cluster.run_for(2s);
+
+  // A step is 0.7 m along each axis, and the rounding of the two routes is equal.
+  EXPECT_EQ(measure_lead(), initial_lead);
+}
+
+INSTANTIATE_TEST_SUITE_P(, LostGrantStepTest, testing::Values(0, 30, 60, 110));
 
 }  // namespace
 }  // namespace nimbara

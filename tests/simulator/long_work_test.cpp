@@ -151,6 +151,15 @@ TEST_F(LongWorkTest, SuccessorOnASlowLinkReceivesItsWholeGrant) {
   EXPECT_EQ(count_new_sessions(), 0U);
 }
 
+// The successor needs about 8 s for its grant, and the characters have the highest ids.
+TEST_F(LongWorkTest, PlayersOfALargeTakeoverDoNotWaitForItsOtherObjects) {
+  enlarge_containers(16'000);
+  start_city({.node_count = 2});
+  limit_node_downlinks(250'000);
+  city_->find_owner(alice_)->kill();
+  for (int payment_count = 0; payment_count < 5; ++payment_count) EXPECT_LT(measure_payment(), 5s);
+}
+
 TEST_F(LongWorkTest, OneNodeOnASlowLinkIsReplacedWithinFiveSecondsEachTimeItJoins) {
   enlarge_containers(8'000);
   start_city({.node_count = 2});

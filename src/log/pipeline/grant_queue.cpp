@@ -4,10 +4,16 @@
 
 namespace nimbara::shard {
 
-void GrantQueue::add_roots(std::vector<ObjectId> roots, LogIndex index, std::uint64_t covered_slot,
-                           const HashSet<ObjectId>& advanced_roots) {
+void GrantQueue::add_roots(std::vector<ObjectId> roots, LogIndex index,
+                           const StepTracker::Coverage& coverage) {
   std::ranges::sort(roots, std::greater{});
-  grants_.push_back({index, covered_slot, std::move(roots), advanced_roots});
+  add_grant({index, coverage, std::move(roots)});
+}
+
+void GrantQueue::add_grant(PendingGrant grant) {
+  std::ranges::copy_if(grant.roots, std::back_inserter(grant.players),
+                       [&](ObjectId id) { return is_online_player(store_.get(id)); });
+  grants_.push_back(std::move(grant));
 }
 
 void GrantQueue::add_missing_roots(const proto::Attach& attach, const RecentGrants& recent_grants,
@@ -23,11 +29,23 @@ void GrantQueue::add_missing_roots(const proto::Attach& attach, const RecentGran
     return position.first == last_position.first &&
            higher_roots.contains(to_number(position.second));
   });
-  if (positions.empty()) return;
-  grants_.push_back({.index = index,
-                     .advanced_roots = recent_grants.get_step_tracker().collect_advanced_roots(
-                         SessionId{attach.session()})});
-  for (const auto& [grant_index, id] : positions) grants_.back().roots.push_back(id);
+  // A Grant has one coverage, so only the records without one share a Grant.
+  const auto find_last_coverage = [&] {
+    return recent_grants.get_step_tracker().find_coverage(SessionId{attach.session()},
+                                                          positions.back().first);
+  };
+  while (!positions.empty()) {
+    const StepTracker::Coverage* coverage = find_last_coverage();
+    std::vector<ObjectId> roots;
+    LogIndex last_index{};
+    for (; !positions.empty() && find_last_coverage() == coverage; positions.pop_back()) {
+      last_index = positions.back().first;
+      roots.push_back(positions.back().second);
+    }
+    std::ranges::reverse(roots);
+    add_grant({positions.empty() ? index : last_index,
+               coverage != nullptr ? *coverage : StepTracker::Coverage{}, std::move(roots)});
+  }
 }
 
 std::string GrantQueue::take_chunk() {
@@ -51,12 +69,13 @@ std::string GrantQueue::take_chunk() {
     header.set_is_partial(true);
   } else if (has_objects()) {
     header = group_position_;
-    header.set_covered_slot(grant.covered_slot);
+    header.set_covered_slot(grant.coverage.covered_slot);
   } else {
     header.set_index(to_number(grant.index));
-    header.set_covered_slot(grant.covered_slot);
+    header.set_covered_slot(grant.coverage.covered_slot);
     grants_.pop_front();
     started_roots_ = {};
+    sent_players_ = {};
   }
   if (!is_continuation_) {
     std::ranges::sort(advanced_roots_);
@@ -66,13 +85,30 @@ std::string GrantQueue::take_chunk() {
   return chunk.take_envelope(proto::FromReplica::kGrantFieldNumber, header);
 }
 
+// A player's group may overtake others of its record, and then leaves the position unchanged: the
+// node reports it in Attach.higher_grant_roots.
+const Object& GrantQueue::choose_root(PendingGrant& grant) {
+  const Object& lowest = store_.get(grant.roots.back());
+  if (LogIndex{group_position_.index()} == lowest.grant_index) {
+    for (auto& players = grant.players; !players.empty(); players.pop_back()) {
+      if (sent_players_.contains(players.back())) continue;
+      const Object& player = store_.get(players.back());
+      if (player.grant_index != lowest.grant_index) break;
+      return player;
+    }
+  }
+  group_position_.set_index(to_number(lowest.grant_index));
+  group_position_.set_last_root(to_number(lowest.id));
+  return lowest;
+}
+
 void GrantQueue::start_group(PendingGrant& grant) {
-  const Object& first = store_.get(grant.roots.back());
-  group_position_.set_index(to_number(first.grant_index));
-  group_position_.set_last_root(to_number(first.id));
-  for (const ObjectId member : store_.collect_group(first)) {
+  for (const ObjectId member : store_.collect_group(choose_root(grant))) {
+    if (!grant.players.empty() && is_online_player(store_.get(member)))
+      sent_players_.insert(member);
     started_roots_.insert(member);
-    if (grant.advanced_roots.contains(member)) advanced_roots_.push_back(to_number(member));
+    if (grant.coverage.advanced_roots.contains(member))
+      advanced_roots_.push_back(to_number(member));
     unsent_ids_.push_back(member);
     std::ranges::copy(store_.collect_contents(member), std::back_inserter(unsent_ids_));
   }

@@ -15,8 +15,8 @@ class GrantQueue {
   explicit GrantQueue(const ObjectStore& store) : store_(store) {}
 
   // `roots` are the whole groups that the record at `index` has granted.
-  void add_roots(std::vector<ObjectId> roots, LogIndex index, std::uint64_t covered_slot,
-                 const HashSet<ObjectId>& advanced_roots);
+  void add_roots(std::vector<ObjectId> roots, LogIndex index,
+                 const StepTracker::Coverage& coverage);
   // Adds the session's roots that `attach` does not report as adopted. `index` is the applied one.
   void add_missing_roots(const proto::Attach& attach, const RecentGrants& recent_grants,
                          LogIndex index);
@@ -28,11 +28,13 @@ class GrantQueue {
  private:
   struct PendingGrant {
     LogIndex index{};
-    std::uint64_t covered_slot = 0;
-    std::vector<ObjectId> roots;  // In reverse order of sending.
-    HashSet<ObjectId> advanced_roots;
+    StepTracker::Coverage coverage;
+    std::vector<ObjectId> roots;    // In reverse order of sending.
+    std::vector<ObjectId> players;  // Those of `roots` that are online.
   };
 
+  void add_grant(PendingGrant grant);
+  [[nodiscard]] const Object& choose_root(PendingGrant& grant);
   void start_group(PendingGrant& grant);
 
   const ObjectStore& store_;
@@ -45,6 +47,7 @@ class GrantQueue {
   // Members of started groups that are still among the roots of the first grant. The node may have
   // changed their links, so the store no longer identifies them.
   HashSet<ObjectId> started_roots_;
+  HashSet<ObjectId> sent_players_;  // Of the first grant. They may have left the store since.
 };
 
 }  // namespace nimbara::shard

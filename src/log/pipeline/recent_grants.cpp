@@ -46,8 +46,8 @@ void RecentGrants::track_steps(const proto::Record& record, const ApplyResult& r
     if (const Object* root = find_owned_root(id)) roots_by_session[root->session].push_back(id);
   }
   for (const auto& [session, roots] : roots_by_session) {
-    steps_.record_grant(session, roots, latest_coverage_.covered_slot, current_slot);
-    steps_.record_advanced_roots(session, roots, latest_coverage_);
+    steps_.record_grant(session, authority_.get_metadata().index, roots, latest_coverage_,
+                        current_slot);
   }
 }
 

@@ -261,12 +261,11 @@ void SessionTable::queue_grants(const ApplyResult& result) {
       roots_by_session[store.get(id).session].push_back(id);
     }
   }
-  const auto& [covered_slot, advanced_roots] = recent_grants_.get_latest_coverage();
   for (auto& [session, roots] : roots_by_session) {
     if (!is_attached(session)) continue;
     const auto [queue, is_first_grant] = grant_queues_.try_emplace(session, store);
-    queue->second.add_roots(std::move(roots), authority_.get_metadata().index, covered_slot,
-                            advanced_roots);
+    queue->second.add_roots(std::move(roots), authority_.get_metadata().index,
+                            recent_grants_.get_latest_coverage());
     if (is_first_grant) send_grants(session);
   }
 }
@@ -276,7 +275,7 @@ void SessionTable::send_grants(SessionId session) {
   const ConnectionId connection = connections_.at(session);
   GrantQueue& queue = grant_queues_.at(session);
   std::size_t queued_byte_count = peers_.get_queued_byte_count(connection);
-  while (!queue.is_empty() && queued_byte_count < chunk_byte_count) {
+  while (!queue.is_empty() && queued_byte_count < chunk_byte_count / 4) {
     std::string chunk = queue.take_chunk();
     queued_byte_count += chunk.size();
     peers_.send_serialized(connection, std::move(chunk));

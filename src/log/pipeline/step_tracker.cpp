@@ -31,7 +31,7 @@ void StepTracker::record_earlier_steps(const StepHistory& history) {
 }
 
 void StepTracker::record_batch(SessionId session, const proto::BatchHeader& header) {
-  auto& [partitions, granted_roots, advanced_roots] = sessions_[session];
+  auto& [partitions, granted_roots, grant_coverages] = sessions_[session];
   if (header.type() == proto::BATCH_EARLY_STEP) {
     PartitionSteps& steps = partitions[PartitionId{header.partition()}];
     steps.early_slot = header.slot();
@@ -42,41 +42,39 @@ void StepTracker::record_batch(SessionId session, const proto::BatchHeader& head
       return std::max(entry.second.slot, entry.second.early_slot) + max_tracked_lag_slot_count <
              header.slot();
     });
-    std::erase_if(advanced_roots, [&](const auto& entry) {
-      return entry.first + max_tracked_lag_slot_count < header.slot();
+    std::erase_if(grant_coverages, [&](const auto& entry) {
+      return entry.second.covered_slot + max_tracked_lag_slot_count < header.slot();
     });
   }
 }
 
-void StepTracker::record_grant(SessionId session, std::span<const ObjectId> roots,
-                               std::uint64_t covered_slot, std::uint64_t current_slot) {
-  auto& granted_roots = sessions_[session].granted_roots;
+void StepTracker::record_grant(SessionId session, LogIndex index, std::span<const ObjectId> roots,
+                               const Coverage& coverage, std::uint64_t current_slot) {
+  auto& [partitions, granted_roots, grant_coverages] = sessions_[session];
   granted_roots.erase(granted_roots.begin(), granted_roots.lower_bound(current_slot));
-  std::ranges::copy(roots, std::back_inserter(granted_roots[std::max(covered_slot, current_slot)]));
-}
-
-void StepTracker::record_advanced_roots(SessionId session, std::span<const ObjectId> roots,
-                                        const Coverage& coverage) {
+  std::ranges::copy(
+      roots, std::back_inserter(granted_roots[std::max(coverage.covered_slot, current_slot)]));
+  if (coverage.covered_slot == 0) return;
+  Coverage& own_coverage = grant_coverages[index] = {coverage.covered_slot};
   for (const ObjectId id : roots) {
-    if (coverage.advanced_roots.contains(id))
-      sessions_[session].advanced_roots[coverage.covered_slot + 1].insert(id);
+    if (coverage.advanced_roots.contains(id)) own_coverage.advanced_roots.insert(id);
   }
 }
 
-HashSet<ObjectId> StepTracker::collect_advanced_roots(SessionId session) const {
-  HashSet<ObjectId> roots;
-  if (const auto entry = sessions_.find(session); entry != sessions_.end()) {
-    for (const auto& [slot, ids] : entry->second.advanced_roots)
-      roots.insert(ids.begin(), ids.end());
-  }
-  return roots;
+const StepTracker::Coverage* StepTracker::find_coverage(SessionId session, LogIndex index) const {
+  const auto steps = sessions_.find(session);
+  if (steps == sessions_.end()) return nullptr;
+  const auto entry = steps->second.grant_coverages.find(index);
+  return entry == steps->second.grant_coverages.end() ? nullptr : &entry->second;
 }
 
 StepTracker::Coverage StepTracker::take_coverage(SessionId session, const ApplyResult& result,
                                                  std::uint64_t current_slot) {
   const auto entry = sessions_.extract(session);
   if (!entry) return {};
-  auto& [partitions, granted_roots, advanced_roots] = entry.mapped();
+  auto& [partitions, granted_roots, grant_coverages] = entry.mapped();
+  std::erase_if(grant_coverages,
+                [](const auto& granted) { return granted.second.advanced_roots.empty(); });
   Coverage coverage;
   std::vector<std::pair<ObjectId, std::uint64_t>> root_slots;
   for (std::size_t index = 0; index < result.granted_roots.size(); ++index) {
@@ -88,8 +86,9 @@ StepTracker::Coverage StepTracker::take_coverage(SessionId session, const ApplyR
                                    !root.data->has_input() && root.data->links().empty();
     root_slots.emplace_back(id, has_stepped_early ? steps.early_slot : steps.slot);
     // A root stays ahead until its partition has taken the step that the root skips.
-    for (const auto& [skipped_slot, ids] : advanced_roots) {
-      if (steps.slot < skipped_slot && ids.contains(id)) coverage.advanced_roots.insert(id);
+    for (const auto& [grant_index, granted] : grant_coverages) {
+      if (steps.slot <= granted.covered_slot && granted.advanced_roots.contains(id))
+        coverage.advanced_roots.insert(id);
     }
   }
   if (root_slots.empty()) return {};

@@ -22,13 +22,11 @@ class StepTracker {
   // Forgets everything but `history`, which is that of a checkpoint.
   void record_earlier_steps(const StepHistory& history);
   void record_batch(SessionId session, const proto::BatchHeader& header);
-  void record_grant(SessionId session, std::span<const ObjectId> roots, std::uint64_t covered_slot,
-                    std::uint64_t current_slot);
-  // Call it after record_grant, with the same `roots`.
-  void record_advanced_roots(SessionId session, std::span<const ObjectId> roots,
-                             const Coverage& coverage);
-  // Returns the roots that were recently granted to `session` one step ahead of the others.
-  [[nodiscard]] HashSet<ObjectId> collect_advanced_roots(SessionId session) const;
+  // The record at `index` has granted `roots` to `session`.
+  void record_grant(SessionId session, LogIndex index, std::span<const ObjectId> roots,
+                    const Coverage& coverage, std::uint64_t current_slot);
+  // Returns null for a grant that owes no step, or that is too old for a catch-up.
+  [[nodiscard]] const Coverage* find_coverage(SessionId session, LogIndex index) const;
   // `result` is that of the takeover of `session`, which this forgets.
   [[nodiscard]] Coverage take_coverage(SessionId session, const ApplyResult& result,
                                        std::uint64_t current_slot);
@@ -43,8 +41,7 @@ class StepTracker {
     std::map<PartitionId, PartitionSteps> partitions;
     // By the highest slot that their former owner can have stepped; without past slots.
     std::map<std::uint64_t, std::vector<ObjectId>> granted_roots;
-    // The roots that were granted one step ahead of the others, by the slot that they skip.
-    std::map<std::uint64_t, HashSet<ObjectId>> advanced_roots;
+    std::map<LogIndex, Coverage> grant_coverages;
   };
 
   const ObjectStore& store_;

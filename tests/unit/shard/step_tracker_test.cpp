@@ -61,15 +61,16 @@ TEST_F(StepTrackerTest, FailureBetweenTheStepsOfTwoPartitions) {
 
 TEST_F(StepTrackerTest, ActionsAndGrantsAreNoStepOfOtherRoots) {
   record_batch(1, proto::BATCH_ACTIONS, 11);
-  tracker_.record_grant(session, {&second_player, 1}, /*covered_slot=*/11, /*current_slot=*/11);
+  tracker_.record_grant(session, LogIndex{1}, {&second_player, 1}, {.covered_slot = 11},
+                        /*current_slot=*/11);
   EXPECT_THAT(take_advanced_roots(11), UnorderedElementsAre(first_npc, second_player));
 }
 
 TEST_F(StepTrackerTest, GrantedRootStaysAheadUntilItsPartitionHasStepped) {
   record_batch(1, proto::BATCH_STEP, 11);
   record_batch(2, proto::BATCH_STEP, 11);
-  tracker_.record_grant(session, result_.granted_roots, /*covered_slot=*/11, /*current_slot=*/12);
-  tracker_.record_advanced_roots(session, result_.granted_roots, {11, {second_npc}});
+  tracker_.record_grant(session, LogIndex{1}, result_.granted_roots, {11, {second_npc}},
+                        /*current_slot=*/12);
   StepTracker stepped_tracker = tracker_;
   EXPECT_THAT(take_advanced_roots(20), UnorderedElementsAre(second_npc));
 
