@@ -4,6 +4,7 @@
 
 #include "core/check.h"
 #include "game/transaction/objects.h"
+#include "game/transaction/presence_reserve.h"
 #include "protocol/codec/conversions.h"
 #include "protocol/codec/event_limits.h"
 
@@ -83,6 +84,14 @@ void Transaction::set_state(ObjectId id, const proto::ControllerState& state) {
 void Transaction::set_state(ObjectId id, const proto::ServerState& state) {
   proto::Operation::Update update;
   update.set_server_state(state.SerializeAsString());
+  if (update.server_state().size() > max_unreserved_byte_count && state.has_presence()) {
+    const std::size_t byte_count = count_unreserved_bytes(state);
+    require_within_limit(
+        byte_count <= std::max(max_unreserved_byte_count,
+                               count_unreserved_bytes(get_server_state(*get_object(id).data))),
+        "the server section of character {} has {} bytes; the limit is {}", to_number(id),
+        byte_count, max_unreserved_byte_count);
+  }
   apply_update(id, std::move(update));
 }
 

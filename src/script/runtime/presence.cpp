@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "game/actions/presence_queue.h"
+#include "game/transaction/presence_reserve.h"
 #include "protocol/codec/conversions.h"
 #include "script/bindings/saved_state.h"
 #include "script/sandbox/limits.h"
@@ -14,14 +15,17 @@ namespace {
 // allow. A world that an earlier release saved may have more.
 constexpr std::size_t max_state_byte_count = 40'960;
 constexpr std::size_t max_element_byte_count = 128;
+// Of the server section. The rest of the reserve is for poses and logins.
+constexpr std::size_t max_queueing_byte_count =
+    game::max_unreserved_byte_count + game::presence_reserve_byte_count / 4;
 // The instance of a saved pose that represents a logout. It has no zones.
 constexpr InstanceId offline_instance{UINT32_MAX};
 
-// Without capacity the queue is full even after its next handler, so the character stands still.
-bool has_zone_change_capacity(const proto::PresenceState& state) {
-  return game::count_bytes(state.changes()) <
-             game::max_presence_queue_byte_count + max_element_byte_count ||
-         state.ByteSizeLong() < max_state_byte_count;
+// Both ranges are ascending.
+std::vector<std::string> subtract_zones(const auto& zones, const auto& excluded_zones) {
+  std::vector<std::string> difference;
+  std::ranges::set_difference(zones, excluded_zones, std::back_inserter(difference));
+  return difference;
 }
 
 // Beyond max_ordered_change_byte_count the queue grows by at most one element per zone.
@@ -101,14 +105,112 @@ std::vector<std::string> PresenceRules::find_zones(const Pose& pose) const {
   return names;
 }
 
+// Queues changes in one character's PresenceState, as far as its server section has capacity.
+class PresenceRules::Recorder {
+ public:
+  Recorder(const PresenceRules& rules, const Object& character, proto::ServerState& section,
+           PresenceUpdate& update)
+      : rules_(rules), state_(*section.mutable_presence()), update_(update) {
+    const std::size_t saved_byte_count = character.data->server_state().size();
+    other_byte_count_ =
+        saved_byte_count -
+        std::min(saved_byte_count,
+                 state_.ByteSizeLong() + game::count_bytes(section.zone_change_poses()));
+  }
+
+  // Returns whether every change up to `presence` fits. The order is: leave zones, log out, log in,
+  // enter zones.
+  bool record_changes(const Presence& presence) {
+    auto& zones = *state_.mutable_zones();
+    for (const std::string& zone : subtract_zones(zones, presence.zones)) {
+      if (!has_queue_capacity()) break;
+      record_change(zone, /*is_entry=*/false);
+      zones.erase(std::find(zones.begin(), zones.end(), zone));
+    }
+    if (state_.login_epoch() != 0 && state_.login_epoch() != presence.login_epoch) {
+      record_change("", /*is_entry=*/false);
+      state_.clear_login_epoch();
+    }
+    if (state_.login_epoch() == 0 && presence.login_epoch != 0 &&
+        (rules_.handlers_.has_any(HandlerType::login) ||
+         rules_.handlers_.has_any(HandlerType::logout))) {
+      record_change("", /*is_entry=*/true);
+      state_.set_login_epoch(presence.login_epoch);
+    }
+    for (const std::string& zone : subtract_zones(presence.zones, zones)) {
+      if (!has_queue_capacity() || !has_name_capacity()) break;
+      record_change(zone, /*is_entry=*/true);
+      state_.add_zones(zone);
+    }
+    std::sort(zones.begin(), zones.end());
+    return std::ranges::equal(zones, presence.zones);
+  }
+
+  // Queues both changes of each zone that the character has left before its name could be saved.
+  // Returns whether all fit.
+  bool pass_zones(const std::vector<std::string>& former_zones,
+                  const std::vector<std::string>& next_zones) {
+    if (!has_queue_capacity()) return false;
+    for (const std::string& zone :
+         subtract_zones(subtract_zones(former_zones, next_zones), state_.zones())) {
+      if (zone <= state_.last_passed_zone()) continue;
+      if (!has_queue_capacity()) return false;
+      record_change(zone, /*is_entry=*/true);
+      record_change(zone, /*is_entry=*/false);
+      state_.set_last_passed_zone(zone);
+    }
+    state_.clear_last_passed_zone();
+    return true;
+  }
+
+ private:
+  // Without capacity the queue is full even after its next handler, so the character stands still,
+  // or the section is full, and the character saves poses.
+  [[nodiscard]] bool has_queue_capacity() const {
+    const std::size_t byte_count = state_.ByteSizeLong();
+    return other_byte_count_ + byte_count < max_queueing_byte_count &&
+           (byte_count < max_state_byte_count ||
+            game::count_bytes(state_.changes()) <
+                game::max_presence_queue_byte_count + max_element_byte_count);
+  }
+  [[nodiscard]] bool has_name_capacity() const {
+    std::size_t byte_count = 0;
+    for (const std::string& zone : state_.zones()) byte_count += zone.size() + 2;
+    return byte_count < max_state_byte_count &&
+           other_byte_count_ + byte_count + 2 * max_element_byte_count <
+               game::max_unreserved_byte_count;
+  }
+  void record_change(const std::string& zone, bool is_entry) {
+    update_.changed_zones.push_back(zone);
+    update_.has_changed = true;
+    state_.set_definition_version(
+        std::max(state_.definition_version(), rules_.definition_version_));
+    PresenceChange change;
+    change.set_zone(zone);
+    change.set_is_entry(is_entry);
+    change.set_definition_version(rules_.definition_version_);
+    if (!rules_.handlers_.find(get_handler_type(change), zone).empty())
+      queue_change(state_, std::move(change));
+  }
+
+  const PresenceRules& rules_;
+  proto::PresenceState& state_;
+  PresenceUpdate& update_;
+  std::size_t other_byte_count_;  // Of the server section, without `state_` and the poses.
+};
+
 PresenceUpdate PresenceRules::update_state(const Object& character,
                                            proto::ServerState& state) const {
   PresenceUpdate update;
-  proto::PresenceState& saved = *state.mutable_presence();
+  Recorder recorder(*this, character, state, update);
+  const proto::PresenceState& saved = state.presence();
   auto& poses = *state.mutable_zone_change_poses();
-  while (!poses.empty() &&
-         record_changes({find_zones(from_proto(poses[0])), saved.login_epoch()}, saved, update)) {
-    poses.erase(poses.begin());
+  for (; !poses.empty(); poses.erase(poses.begin())) {
+    const Presence former{find_zones(from_proto(poses[0])), saved.login_epoch()};
+    const bool is_queued =
+        (saved.last_passed_zone().empty() && recorder.record_changes(former)) ||
+        (poses.size() > 1 && recorder.pass_zones(former.zones, find_zones(from_proto(poses[1]))));
+    if (!is_queued) break;
     update.has_changed = true;
   }
   const bool is_online = character.layers != 0;
@@ -119,7 +221,7 @@ PresenceUpdate PresenceRules::update_state(const Object& character,
                               ? find_zones(pose)
                               : std::vector(saved.zones().begin(), saved.zones().end()),
                           is_online ? character.data->input().login_epoch() : 0};
-  const bool has_capacity = record_changes(presence, saved, update);
+  const bool has_capacity = recorder.record_changes(presence);
   if (are_zones_known &&
       (poses.empty() ? !has_capacity
                      : find_zones(pose) != find_zones(from_proto(*poses.rbegin())))) {
@@ -127,51 +229,6 @@ PresenceUpdate PresenceRules::update_state(const Object& character,
     update.has_changed = true;
   }
   return update;
-}
-
-// The order is: leave zones, log out, log in, enter zones.
-bool PresenceRules::record_changes(const Presence& presence, proto::PresenceState& state,
-                                   PresenceUpdate& update) const {
-  std::vector<std::string>& changed_zones = update.changed_zones;
-  const auto record_change = [&](const std::string& zone, bool is_entry) {
-    changed_zones.push_back(zone);
-    PresenceChange change;
-    change.set_zone(zone);
-    change.set_is_entry(is_entry);
-    change.set_definition_version(definition_version_);
-    if (!handlers_.find(get_handler_type(change), zone).empty())
-      queue_change(state, std::move(change));
-  };
-  std::vector<std::string> left_zones;
-  std::vector<std::string> entered_zones;
-  auto& zones = *state.mutable_zones();
-  std::ranges::set_difference(state.zones(), presence.zones, std::back_inserter(left_zones));
-  std::ranges::set_difference(presence.zones, state.zones(), std::back_inserter(entered_zones));
-  for (const std::string& zone : left_zones) {
-    if (!has_zone_change_capacity(state)) break;
-    record_change(zone, /*is_entry=*/false);
-    zones.erase(std::find(zones.begin(), zones.end(), zone));
-  }
-  if (state.login_epoch() != 0 && state.login_epoch() != presence.login_epoch) {
-    record_change("", /*is_entry=*/false);
-    state.clear_login_epoch();
-  }
-  if (state.login_epoch() == 0 && presence.login_epoch != 0 &&
-      (handlers_.has_any(HandlerType::login) || handlers_.has_any(HandlerType::logout))) {
-    record_change("", /*is_entry=*/true);
-    state.set_login_epoch(presence.login_epoch);
-  }
-  for (const std::string& zone : entered_zones) {
-    if (!has_zone_change_capacity(state)) break;
-    record_change(zone, /*is_entry=*/true);
-    state.add_zones(zone);
-  }
-  if (!changed_zones.empty()) {
-    std::sort(zones.begin(), zones.end());
-    state.set_definition_version(std::max(state.definition_version(), definition_version_));
-    update.has_changed = true;
-  }
-  return std::ranges::equal(zones, presence.zones);
 }
 
 }  // namespace nimbara::script

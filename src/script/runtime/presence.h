@@ -46,9 +46,7 @@ class PresenceRules {
     std::int64_t max_z = 0;  // Excluded.
   };
 
-  // Returns whether every change from `state` to `presence` fits.
-  bool record_changes(const Presence& presence, proto::PresenceState& state,
-                      PresenceUpdate& update) const;
+  class Recorder;
 
   const HandlerTable& handlers_;
   std::uint64_t definition_version_;

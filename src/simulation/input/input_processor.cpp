@@ -4,6 +4,7 @@
 #include "game/actions/coupling.h"
 #include "game/actions/health.h"
 #include "game/actions/login.h"
+#include "game/actions/presence_queue.h"
 #include "game/actions/trade.h"
 #include "game/space/motion.h"
 #include "game/transaction/objects.h"
@@ -131,6 +132,8 @@ void InputProcessor::restart_input_timers() {
 void InputProcessor::change_login(ObjectId id, Controller& controller, std::uint64_t nonce,
                                   bool is_service) {
   scripts_.get_presence().record_changes(id);
+  // The gateway repeats the login.
+  if (nonce != 0 && !game::has_login_capacity(writer_.get_store().get(id))) return;
   writer_.run_transaction(id, nonce == 0 ? "logout" : "login", [&](game::Transaction& transaction) {
     nonce == 0 ? game::log_out(transaction) : game::log_in(transaction, nonce, is_service);
     clear_saved_wait(transaction);

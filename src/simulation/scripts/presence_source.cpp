@@ -85,8 +85,10 @@ bool PresenceSource::update_state(const Object& character, proto::ServerState& s
     const bool discards_queue = !context_.scripts.is_unavailable() &&
                                 is_loaded(script::get_required_version(state)) &&
                                 game::has_full_presence_queue(character);
-    if (discards_queue) state.mutable_presence()->clear_changes();
-    return discards_queue;
+    if (!discards_queue) return false;
+    state.mutable_presence()->clear_changes();
+    state.clear_zone_change_poses();
+    return true;
   }
   const bool has_converted = script::has_legacy_presence(state);
   if (has_converted) script::convert_presence(state);

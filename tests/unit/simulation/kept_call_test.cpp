@@ -116,18 +116,17 @@ TEST_F(KeptCallTest, WaitingReturnsSurviveTheRemovalOfEveryScript) {
 // Earlier releases saved such worlds. The changes of one boundary exceed the server section.
 class OverlappingZoneTest : public KeptCallTest {
  protected:
-  static constexpr int zone_count = 600;
-
   // The zones have the area of "plaza". `body` is the Lua source of all their handlers.
-  static proto::Content make_zone_content(const std::string& body = "nimbara.emit_event(name)") {
+  [[nodiscard]] proto::Content make_zone_content(
+      const std::string& body = "nimbara.emit_event(name)") const {
     std::string source = "local function record(name) return function() " + body + " end end";
-    source += " for index = 1001, " + std::to_string(1'000 + zone_count) + R"( do
+    source += " for index = 1001, " + std::to_string(1'000 + zone_count_) + R"( do
       nimbara.on_zone_enter(string.rep('z', 60) .. index, record('enter' .. index))
       nimbara.on_zone_leave(string.rep('z', 60) .. index, record('leave' .. index))
     end)";
     proto::Content content = script::make_content(source);
     proto::Zone zone = content.zones(0);
-    for (int index = 1'001; index <= 1'000 + zone_count; ++index) {
+    for (int index = 1'001; index <= 1'000 + zone_count_; ++index) {
       zone.set_name(std::string(60, 'z') + std::to_string(index));
       *content.add_zones() = zone;
     }
@@ -137,7 +136,7 @@ class OverlappingZoneTest : public KeptCallTest {
   void expect_crossings(std::initializer_list<std::string> directions) const {
     std::vector<std::string> expected_names;
     for (const std::string& direction : directions) {
-      for (int index = 1'001; index <= 1'000 + zone_count; ++index)
+      for (int index = 1'001; index <= 1'000 + zone_count_; ++index)
         expected_names.push_back(direction + std::to_string(index));
     }
     std::vector<std::string> names = collect_event_names();
@@ -149,6 +148,8 @@ class OverlappingZoneTest : public KeptCallTest {
   auto teleport_alice(double x_m) {
     return run_action(alice_, game::make_teleport_action({}, make_pose(x_m, 100)));
   }
+
+  int zone_count_ = 600;
 };
 
 TEST_F(OverlappingZoneTest, EveryHandlerRunsAtAnEntryAndAtALogout) {
@@ -188,7 +189,7 @@ TEST_F(OverlappingZoneTest, EveryHandlerRunsForLegacyPoses) {
   install_content(make_zone_content());
   cluster_.run_for(3s);
   const std::vector<std::string> names = collect_event_names();
-  for (int index = 1'001; index <= 1'000 + zone_count; ++index) {
+  for (int index = 1'001; index <= 1'000 + zone_count_; ++index) {
     for (const std::string direction : {"enter", "leave"})
       ASSERT_EQ(std::ranges::count(names, direction + std::to_string(index)), 1) << index;
   }
@@ -201,8 +202,48 @@ TEST_F(OverlappingZoneTest, LogoutKeepsTheZonesWhoseEntryIsNotYetQueued) {
   log_out(alice_);
   install_content(make_zone_content("nimbara.emit_event(name:sub(1, 5))"));
   cluster_.run_for(2s);
-  EXPECT_EQ(count_events("enter"), zone_count);
-  EXPECT_EQ(count_events("leave"), zone_count);
+  EXPECT_EQ(count_events("enter"), zone_count_);
+  EXPECT_EQ(count_events("leave"), zone_count_);
+}
+
+TEST_F(OverlappingZoneTest, ZonesWhoseNamesExceedTheServerSectionGetBothCalls) {
+  zone_count_ = 1'100;
+  start_with_script("");
+  install_content(make_zone_content());
+  for (const double x_m : {495, 400, 495}) {
+    ASSERT_EQ(teleport_alice(x_m), proto::RESULT_OK);
+    cluster_.run_for(2s);
+  }
+  log_out(alice_);
+  cluster_.run_for(2s);
+
+  std::map<std::string, std::string> calls_by_zone;
+  for (const std::string& name : collect_event_names()) calls_by_zone[name.substr(5)] += name[0];
+  ASSERT_EQ(calls_by_zone.size(), zone_count_);
+  for (const auto& [zone, calls] : calls_by_zone) ASSERT_EQ(calls, "elel") << zone;
+}
+
+TEST_F(OverlappingZoneTest, LoginWaitsWhileTheSavedPosesAreAtTheirLimit) {
+  start_with_script("");
+  install_content(make_zone_content("error('broken')"));
+  ASSERT_EQ(teleport_alice(495), proto::RESULT_OK);
+  const auto send_login = [&](ObjectId character) {
+    proto::Input input = make_input(character);
+    input.mutable_login()->set_nonce(input.login_epoch() + 1);
+    send_input(input);
+  };
+  int login_count = 0;
+  for (; get_object(alice_).layers != 0; ++login_count) {
+    ASSERT_LT(login_count, 100);
+    log_out(alice_);
+    send_login(alice_);
+    cluster_.run_for(100ms);
+  }
+  EXPECT_GT(login_count, 10);
+
+  reload_script(recording_source);
+  cluster_.run_for(2s);
+  log_in(alice_);
 }
 
 using WallTimerTest = KeptCallTest;
