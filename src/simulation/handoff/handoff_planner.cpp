@@ -9,10 +9,12 @@
 namespace nimbara::simulation {
 namespace {
 
-constexpr std::size_t max_departure_count_per_step = 500;  // Roots.
+// A hidden root, such as an account, costs 1: it is in no slice and in no cell of the feed.
+constexpr std::size_t visible_root_cost = 4;
+constexpr std::size_t max_departure_cost_per_step = 500 * visible_root_cost;
 constexpr std::size_t max_departure_byte_count_per_step = std::size_t{4} << 20U;
 // More roots leave only at this phase of the slot, when the log is done with the players' steps.
-constexpr std::size_t max_first_departure_count = 32;
+constexpr std::size_t max_first_departure_cost = 32 * visible_root_cost;
 constexpr int bulk_departure_phase_percent = 24;
 // A group that was pulled here for an action stays until that action, and often a reply to it, has
 // run. A partition that has left the map waits only for the action.
@@ -56,12 +58,12 @@ void HandoffPlanner::update_area() {
 
 void HandoffPlanner::adopt_root(const Object& root) {
   if (is_in_area(root)) return;
-  outside_ids_.insert(root.id);
+  check_position(root);
   adoption_times_[root.id] = context_.environment.get_time();
 }
 
 bool HandoffPlanner::has_distant_roots() const {
-  return std::ranges::any_of(outside_ids_, [&](ObjectId id) {
+  return std::ranges::any_of(distant_ids_, [&](ObjectId id) {
     const Object* root = store_.find(id);
     return root != nullptr && is_distant(*root);
   });
@@ -85,10 +87,10 @@ bool HandoffPlanner::can_postpone_departure(std::span<const ObjectId> members) c
 }
 
 std::vector<PlannedHandoff> HandoffPlanner::plan_first_departures(Slot slot) {
-  departed_root_count_ = 0;
+  departure_cost_ = 0;
   departed_byte_count_ = 0;
-  std::vector<PlannedHandoff> handoffs = plan_departures(max_first_departure_count);
-  if (departed_root_count_ >= max_first_departure_count) {
+  std::vector<PlannedHandoff> handoffs = plan_departures(max_first_departure_cost);
+  if (departure_cost_ >= max_first_departure_cost) {
     bulk_departure_time_ =
         context_.get_start_time(slot) + context_.step_duration * bulk_departure_phase_percent / 100;
   }
@@ -97,43 +99,43 @@ std::vector<PlannedHandoff> HandoffPlanner::plan_first_departures(Slot slot) {
 
 std::vector<PlannedHandoff> HandoffPlanner::plan_bulk_departures() {
   bulk_departure_time_ = Instant::max();
-  return plan_departures(max_departure_count_per_step);
+  return plan_departures(max_departure_cost_per_step);
 }
 
-std::vector<PlannedHandoff> HandoffPlanner::plan_departures(std::size_t max_root_count) {
+std::vector<PlannedHandoff> HandoffPlanner::plan_departures(std::size_t max_cost) {
   const Instant oldest_adoption_time =
       context_.environment.get_time() -
       context_.step_duration * (is_in_map_ ? residence_slot_count : draining_residence_slot_count);
   std::erase_if(adoption_times_,
                 [&](const auto& entry) { return entry.second < oldest_adoption_time; });
-  std::vector<ObjectId> candidate_ids(outside_ids_.begin(), outside_ids_.end());
-  std::stable_partition(candidate_ids.begin(), candidate_ids.end(),
-                        [&](ObjectId id) { return inputs_.get_controllers().contains(id); });
-
   std::vector<PlannedHandoff> handoffs;
   std::vector<ObjectId> postponed_ids;
-  for (const ObjectId id : candidate_ids) {
-    const Object* root = store_.find(id);
-    if ((departed_root_count_ >= max_root_count ||
-         departed_byte_count_ >= max_departure_byte_count_per_step) &&
-        (root == nullptr || !is_distant(*root))) {
-      continue;
-    }
-    if (outside_ids_.erase(id) == 0 || root == nullptr) continue;
-    std::optional<PlannedHandoff> handoff = plan_departure(*root);
-    if (!handoff) continue;
+  const auto has_capacity = [&] {
+    return departure_cost_ < max_cost && departed_byte_count_ < max_departure_byte_count_per_step;
+  };
+  const auto add_departure = [&](ObjectId id) {
+    const Object* root = outside_ids_.erase(id) == 0 ? nullptr : store_.find(id);
+    std::optional<PlannedHandoff> handoff = root == nullptr ? std::nullopt : plan_departure(*root);
+    if (!handoff) return;
     if ((handoff->destination == PartitionId{} && !handoff->destination_shard) ||
         can_postpone_departure(handoff->members)) {
-      postponed_ids.push_back(id);
-      continue;
+      std::ranges::copy(handoff->members, std::back_inserter(postponed_ids));
+      return;
     }
-    departed_root_count_ += handoff->members.size();
     for (const ObjectId member : handoff->members) {
+      departure_cost_ += store_.get(member).layers != 0 ? visible_root_cost : 1;
       departed_byte_count_ += game::measure_with_contents(store_, member);
     }
     handoffs.push_back(std::move(*handoff));
+  };
+  // Players leave first, and distant roots whatever the limits.
+  for (const auto& [id, controller] : inputs_.get_controllers()) {
+    if (outside_ids_.empty() || !has_capacity()) break;
+    add_departure(id);
   }
-  outside_ids_.insert(postponed_ids.begin(), postponed_ids.end());
+  for (const ObjectId id : std::exchange(distant_ids_, {})) add_departure(id);
+  while (!outside_ids_.empty() && has_capacity()) add_departure(*outside_ids_.begin());
+  for (const ObjectId id : postponed_ids) check_position(store_.get(id));
   return handoffs;
 }
 

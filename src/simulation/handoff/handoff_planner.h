@@ -30,6 +30,7 @@ class HandoffPlanner {
   void check_position(const Object& root) {
     if (!is_in_area(root)) [[unlikely]] {
       outside_ids_.insert(root.id);
+      if (is_distant(root)) distant_ids_.insert(root.id);
     }
   }
   void adopt_root(const Object& root);
@@ -65,7 +66,7 @@ class HandoffPlanner {
     return is_in_map_ && (district_area_.contains(root.pose.position, margin) ||
                           (!root.has_pose && area_.contains(root.pose.position, margin)));
   }
-  [[nodiscard]] std::vector<PlannedHandoff> plan_departures(std::size_t max_root_count);
+  [[nodiscard]] std::vector<PlannedHandoff> plan_departures(std::size_t max_cost);
   // Returns nothing if the group's anchor is in the area, and destination 0 if the map is empty.
   [[nodiscard]] std::optional<PlannedHandoff> plan_departure(const Object& root);
   [[nodiscard]] bool is_near_district(std::span<const ObjectId> members, ShardId shard,
@@ -85,10 +86,11 @@ class HandoffPlanner {
   Rectangle district_area_;  // The part of area_ that is in this shard's district.
   bool is_in_map_ = false;
   // Since the latest step.
-  std::size_t departed_root_count_ = 0;
+  std::size_t departure_cost_ = 0;
   std::size_t departed_byte_count_ = 0;
   Instant bulk_departure_time_ = Instant::max();
-  std::set<ObjectId> outside_ids_;              // May include roots that have returned or left.
+  std::set<ObjectId> outside_ids_;  // May include roots that have returned or left.
+  std::set<ObjectId> distant_ids_;  // Those of them that were distant at their latest check.
   std::map<ObjectId, Instant> adoption_times_;  // Of roots recently adopted outside the area.
   std::map<ObjectId, PendingOrder> orders_;     // By HandoffOrder.object.
 };
