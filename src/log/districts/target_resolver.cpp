@@ -58,7 +58,7 @@ bool can_visit(const proto::WorldDefinition& definition, const proto::TargetPart
 // An actor changes its shard only for a nearby target.
 bool must_actor_stay(const proto::WorldDefinition& definition, const proto::TargetRequest& request,
                      const proto::TargetParty& actor, const proto::TargetParty& target) {
-  return request.pulls_target() ||
+  return request.pulls_target() || request.keeps_actor() ||
          (request.borrower() != 0 && actor.shard() != target.shard() &&
           (request.max_distance() == 0 || !can_visit(definition, actor, target)));
 }
@@ -239,9 +239,6 @@ void TargetResolver::send_probes(proto::TargetQuery query, std::span<const Shard
 void TargetResolver::resolve_query(const proto::TargetQuery& query, const Object& target) {
   if (query.recalled_root() != 0) return order_return(query, target);
   const proto::TargetRequest& request = query.request();
-  if (request.is_prefetch() &&
-      query.actor().shard() == authority_.get_metadata().definition->shard())
-    return;
   const bool is_hidden =
       request.needs_colocation() && target.layers == 0 && !request.pulls_target();
   if (!target.is_root() || is_hidden) {
@@ -255,7 +252,7 @@ void TargetResolver::resolve_query(const proto::TargetQuery& query, const Object
     return send_reply(query, proto::TargetReply::STATUS_FOUND, &target);
   }
   if (target.is_lent()) {
-    if (target.data->borrower() == request.borrower()) return;
+    if (target.data->borrower() == request.borrower() || request.is_prefetch()) return;
     recall_loan(query, target);
   }
   waker_.wake_if_dormant(target);

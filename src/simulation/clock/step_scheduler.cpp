@@ -7,8 +7,6 @@ namespace nimbara::simulation {
 namespace {
 
 constexpr Duration max_script_slice = 2ms;
-// A clock rate of 11%, which leaves slack above the promised 10%.
-constexpr int max_slot_count_per_step = 9;
 constexpr std::size_t clock_rate_step_count = 8;
 // Gateways resend the moves when they see the takeover's map.
 constexpr Duration move_resend_delay = 6ms;
@@ -65,13 +63,14 @@ Duration StepScheduler::take_script_slice() {
   return slice;
 }
 
-bool StepScheduler::finish_step(Instant now, Slot current_slot) {
+bool StepScheduler::finish_step(Instant now, Slot current_slot, bool is_throttled) {
   const bool is_overloaded = now - start_time_.value_or(now) > step_duration_;
   const bool has_stalled =
       !is_overloaded &&
       to_number(current_slot) > to_number(covered_slot_) + 1 + max_catch_up_slot_count;
   if (has_stalled) discount_stall(to_number(current_slot) - to_number(covered_slot_));
-  covered_slot_ = has_stalled ? current_slot : get_successor(covered_slot_);
+  covered_slot_ =
+      std::max(has_stalled || is_throttled ? current_slot : Slot{}, get_successor(covered_slot_));
   if (is_overloaded && current_slot > covered_slot_) {
     // The current slot stays due, so the next step starts at once, but no older one is owed.
     covered_slot_ = Slot{to_number(current_slot) - 1};

@@ -11,6 +11,8 @@ namespace nimbara::simulation {
 
 // A partition runs at most this many steps ahead of the log.
 inline constexpr std::uint32_t max_unsaved_step_count = 8;
+// A clock rate of 11%, which leaves slack above the promised 10%.
+inline constexpr int max_slot_count_per_step = 9;
 // A partition or an adopted group makes up for at most this many missed slots.
 inline constexpr std::uint64_t max_catch_up_slot_count = 4;
 // The distance in slots by which the clocks of two processes may disagree.
@@ -42,8 +44,8 @@ class StepScheduler {
   // Returns the CPU time to spend now.
   [[nodiscard]] Duration take_script_slice();
   // Advances get_covered_slot to the slot of this step, and returns whether slots were skipped
-  // because the process or the log stalled.
-  bool finish_step(Instant now, Slot current_slot);
+  // because the process or the log stalled. With `is_throttled` no earlier slot stays due.
+  bool finish_step(Instant now, Slot current_slot, bool is_throttled = false);
   // Adds the time that the movement and the Lua handlers of the finished step took.
   void record_step_cost(Duration movement_cost);
   // Adds the time of the NPCs' early step, which also counts for the next record_step_cost.

@@ -12,6 +12,7 @@ constexpr Duration link_request_interval = 10ms;
 
 // The oldest recall decides which requests keep the loan.
 void recall_loan(LoanTable::Entry& loan, std::int64_t priority, ObjectId actor) {
+  loan.is_recalled = true;
   if (std::pair{priority, to_number(actor)} <
       std::pair{loan.recall.priority(), loan.recall.actor()}) {
     loan.recall.set_priority(priority);
@@ -37,10 +38,11 @@ void LoanSystem::receive_loan(const proto::Message& message) {
   if (message.is_returned()) return restore_group(message);
   if (loans_.get_entries().contains(id)) return;
   LoanTable::Entry& loan = loans_.put_loan(std::make_shared<const proto::Message>(message));
+  loan.arrival_time = context_.environment.get_time();
   // Later requests may use the loan, but can't keep it from its lender.
   loan.recall.set_priority(to_microseconds(context_.get_world_time()) + 1);
   for (PartyPin* pin : collect_pins()) {
-    if (pin->has_party(loan.usable_root_ids)) pin->record_progress(context_.environment.get_time());
+    if (pin->has_party(loan.usable_root_ids)) pin->record_progress(loan.arrival_time);
   }
 }
 
@@ -138,7 +140,9 @@ void LoanSystem::return_unpinned_loans() {
     const auto keeps_loan = [&](const PartyPin* pin) {
       return pin->is_pinning(writer_, entry.second.usable_root_ids, &entry.second.recall, now);
     };
-    if (std::ranges::none_of(pins, keeps_loan)) unpinned_ids.push_back(entry.first);
+    if (std::ranges::none_of(pins, keeps_loan) &&
+        !inputs_.get_prefetcher().keeps_loan(entry.second, now))
+      unpinned_ids.push_back(entry.first);
   }
   for (const MessageId id : unpinned_ids) return_loan(id);
 }

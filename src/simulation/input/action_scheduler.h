@@ -14,7 +14,13 @@ namespace nimbara::simulation {
 // backlog in parts, and one actor's backlog delays the others by one action.
 class ActionScheduler {
  public:
-  void start_poll() { spent_time_ = {}; }
+  void start_poll(Instant now) {
+    spent_time_ = {};
+    if (!has_deferred_actors() || idle_time_ == Instant{}) idle_time_ = now;
+    backlog_duration_ = now - idle_time_;
+  }
+  // Returns for how long each poll has left actors deferred.
+  [[nodiscard]] Duration get_backlog_duration() const { return backlog_duration_; }
   void record_spent_time(Duration duration) { spent_time_ += duration; }
   [[nodiscard]] bool is_budget_spent() const { return spent_time_ >= time_budget; }
   [[nodiscard]] bool has_deferred_actors() const { return !deferred_ids_.empty(); }
@@ -38,6 +44,8 @@ class ActionScheduler {
   static constexpr Duration time_budget = 25ms;
 
   Duration spent_time_{};  // Since start_poll.
+  Instant idle_time_;
+  Duration backlog_duration_{};
   std::deque<ObjectId> deferred_ids_;
   HashSet<ObjectId> deferred_id_set_;
 };

@@ -26,7 +26,7 @@ class InputProcessor {
   void release_character(ObjectId id);
 
   // Renews the time budget of actions.
-  void start_poll() { scheduler_.start_poll(); }
+  void start_poll(Instant now) { scheduler_.start_poll(now); }
   // Returns whether handle_input would apply `input` as a login now. Gateways repeat a login.
   [[nodiscard]] bool is_login_applicable(const proto::Input& input) const;
   // Both return false if they concern no character of this partition.
@@ -44,6 +44,7 @@ class InputProcessor {
   [[nodiscard]] bool is_pinned(std::span<const ObjectId> members,
                                const proto::HandoffOrder& order) const;
   void append_pins(std::vector<PartyPin*>& pins);
+  [[nodiscard]] const TargetPrefetcher& get_prefetcher() const { return prefetcher_; }
   // Runs the actions of a character that was locked. Returns its deferred login or logout.
   [[nodiscard]] std::optional<proto::Input> resume_character(ObjectId id);
 
@@ -76,6 +77,8 @@ class InputProcessor {
   void accept_action(const Object& character, Controller& controller, proto::Input& input);
   void run_actions(ObjectId id, Controller& controller, const proto::TargetReply* reply,
                    bool is_admitted = false);
+  // Returns whether `action` has waited so long for CPU time that it is refused.
+  [[nodiscard]] bool must_shed(const proto::Input::Action& action) const;
   // Returns whether the first action of a locked character has timed out.
   bool await_unlock(ObjectId id, const Controller& controller);
   void erase_waits(ObjectId id);
@@ -108,7 +111,7 @@ class InputProcessor {
   ActionScheduler scheduler_;
   std::map<ObjectId, TargetWait> waits_;  // By character.
   ActionWaitTracker wait_tracker_{context_, writer_};
-  TargetPrefetcher prefetcher_{context_, writer_, controllers_};
+  TargetPrefetcher prefetcher_{context_, writer_, scripts_.get_actions(), controllers_};
 };
 
 }  // namespace nimbara::simulation

@@ -7,11 +7,10 @@
 #include "protocol/codec/conversions.h"
 #include "simulation/feed/ghost_feed.h"
 #include "simulation/input/input_processor.h"
+#include "simulation/input/input_timing.h"
 
 namespace nimbara::simulation {
 namespace {
-
-constexpr Duration request_interval = 10ms;
 
 // The leader adds slack for the age of saved positions; the rule decides on the current ones.
 std::uint32_t get_max_request_distance(const proto::WorldDefinition& definition) {
@@ -113,7 +112,6 @@ bool InputProcessor::is_pinned(std::span<const ObjectId> members,
 
 void InputProcessor::append_pins(std::vector<PartyPin*>& pins) {
   for (auto& [id, wait] : waits_) pins.push_back(&wait.pin);
-  prefetcher_.append_pins(pins);
 }
 
 std::optional<proto::Input> InputProcessor::resume_character(ObjectId id) {
@@ -163,7 +161,7 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     const bool has_started = waits_.contains(id) || scripts_.get_actions().has_waiting_action(id);
     if (!is_admitted && !has_started && !scheduler_.admit_actor(id)) return;
     game::ParsedAction parsed =
-        action.is_rate_limited()
+        action.is_rate_limited() || (!has_started && must_shed(action))
             ? game::ParsedAction{.name = "rate_limited", .refusal = proto::RESULT_RATE_LIMITED}
             : game::parse_action(id, action.action(), action.is_privileged());
     const bool is_scripted = scripts_.prepare_action(id, action.is_privileged(), parsed);
@@ -183,9 +181,7 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     scheduler_.record_spent_time(context_.environment.get_time() - start_time);
     if (!is_executed) {
       if (!scripts_.get_actions().has_waiting_action(id)) return;
-      if (parsed.parties.empty() &&
-          scripts_.get_actions().is_awaiting_party(id, ObjectId{parsed.action.target()}))
-        prefetcher_.start_prefetch(id, parsed);
+      if (scripts_.get_actions().is_awaiting_party(id)) prefetcher_.start_prefetch(id);
       wait_tracker_.start_wait(id, action.sequence());
       if (wait_tracker_.has_timed_out(id)) continue;  // Under its former owners.
       return;
@@ -197,8 +193,16 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     controller.has_applied_action = true;
     wait_tracker_.finish_wait(id, action.sequence());
     controller.actions.erase(controller.actions.begin());
-    prefetcher_.finish_action(id, parsed);
+    prefetcher_.finish_action(id);
   }
+}
+
+// A slower clock doesn't reduce the actions that players send. Operators pace their own.
+bool InputProcessor::must_shed(const proto::Input::Action& action) const {
+  return scheduler_.get_backlog_duration() >= input_timing.max_queue_delay &&
+         !action.is_privileged() &&
+         action.due_slot() + input_timing.max_queue_delay / context_.step_duration <=
+             to_number(context_.get_current_slot());
 }
 
 // Every queued action needs the character, so their timeouts run concurrently.
@@ -225,7 +229,7 @@ bool InputProcessor::resolve_parties(ObjectId id, const Controller& controller,
     wait.request_number = ++context_.target_request_count;
   }
   request_party(id, controller, parsed, wait);
-  if (parsed.reach != game::Reach::nearby) prefetcher_.start_prefetch(id, parsed);
+  if (parsed.reach != game::Reach::nearby) prefetcher_.start_prefetch(id);
   return false;
 }
 
@@ -242,7 +246,8 @@ bool InputProcessor::load_doors(ObjectId id, game::ParsedAction& parsed) {
     return true;
   }
   // The pin is not renewed, since the doors' shard may be down.
-  update_wait(id, parsed).next_request_time = context_.environment.get_time() + request_interval;
+  update_wait(id, parsed).next_request_time =
+      context_.environment.get_time() + input_timing.request_interval;
   return refuse_if_overdue(wait_tracker_, id, parsed);
 }
 
@@ -311,7 +316,7 @@ void InputProcessor::suspend_wait(ObjectId id) {
   const auto entry = waits_.find(id);
   if (entry == waits_.end()) return;
   const Instant now = context_.environment.get_time();
-  entry->second.next_request_time = now + request_interval;
+  entry->second.next_request_time = now + input_timing.request_interval;
   entry->second.pin.postpone_expiry(now);
 }
 
@@ -319,7 +324,7 @@ void InputProcessor::request_party(ObjectId id, const Controller& controller,
                                    const game::ParsedAction& parsed, TargetWait& wait) {
   const Instant now = context_.environment.get_time();
   if (now < wait.next_request_time) return;
-  wait.next_request_time = now + request_interval;
+  wait.next_request_time = now + context_.scale_request_interval(input_timing.request_interval);
   wait.requester = choose_requester(id, parsed);
   if (writer_.get_creation_gate().blocks_target_request(wait.target)) return;
 
@@ -334,6 +339,9 @@ void InputProcessor::request_party(ObjectId id, const Controller& controller,
       !wait.needs_exact_range) {
     request.set_max_distance(get_max_request_distance(context_.definition));
   }
+  // Of three parties, only the preferred anchor may stay.
+  request.set_keeps_actor(parsed.reach == game::Reach::unlimited && parsed.parties.size() == 1 &&
+                          wait.requester == id && controller.actions.size() > 1);
   request.set_needs_stopped_loan(wait.pin.stopped_root_ids.contains(wait.target));
   request.set_priority(wait.pin.priority);
   context_.outbox.send_request(message);

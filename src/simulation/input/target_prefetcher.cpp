@@ -1,116 +1,160 @@
 #include "simulation/input/target_prefetcher.h"
 
+#include <ranges>
+
+#include "simulation/input/input_timing.h"
+
 namespace nimbara::simulation {
 namespace {
 
-// A prefetched target stays locked for longer, so fast fetches stay serial.
-constexpr Duration prefetch_delay = 15ms;
-constexpr Duration request_interval = 50ms;
-constexpr std::uint64_t max_prefetched_action_count = 16;
+constexpr std::ptrdiff_t max_prefetched_action_count = 16;
 
 }  // namespace
 
-void TargetPrefetcher::start_prefetch(ObjectId actor, const game::ParsedAction& parsed) {
-  if (context_.definition.districts().empty()) return;
-  const std::uint64_t sequence = controllers_.at(actor).actions.begin()->first;
-  Prefetch& prefetch = prefetches_[actor];
-  if (std::exchange(prefetch.sequence, sequence) == sequence) return;
-  prefetch.waiting_action = parsed;
-  prefetch.has_selected_targets = false;
-  prefetch.request_time = context_.environment.get_time() + prefetch_delay;
-  prefetch.end_time = prefetch.request_time + PartyPin::duration;
+void TargetPrefetcher::start_prefetch(ObjectId actor) {
+  if (backlogs_.contains(actor)) return;
+  const Instant now = context_.environment.get_time();
+  backlogs_[actor] = {.progress_time = now, .poll_time = now + input_timing.prefetch_delay};
 }
 
-void TargetPrefetcher::finish_action(ObjectId actor, const game::ParsedAction& parsed) {
-  const auto entry = prefetches_.find(actor);
-  if (entry == prefetches_.end()) return;
-  if (controllers_.at(actor).actions.empty()) return release_actor(actor);
-  Prefetch& prefetch = entry->second;
-  const ObjectId target{parsed.action.target()};
-  prefetch.has_selected_targets = true;
-  prefetch.requests.erase(target);
-  std::erase(prefetch.pin.parties, target);
+void TargetPrefetcher::finish_action(ObjectId actor) {
+  const auto entry = backlogs_.find(actor);
+  if (entry == backlogs_.end()) return;
+  Backlog& backlog = entry->second;
+  const auto& actions = controllers_.at(actor).actions;
+  if (actions.empty() || !backlog.has_started) return release_actor(actor);
+  backlog.poll_time = backlog.progress_time = context_.environment.get_time();
+  auto& predictions = backlog.predictions;
+  for (; !predictions.empty() && predictions.begin()->first < actions.begin()->first;
+       predictions.erase(predictions.begin())) {
+    for (const ObjectId party : predictions.begin()->second.parties)
+      backlog.finished_requests.erase({party, true});
+  }
 }
 
 bool TargetPrefetcher::handle_target_reply(const proto::TargetReply& reply) {
-  const auto entry = prefetches_.find(ObjectId{reply.actor()});
-  if (entry == prefetches_.end()) return false;
-  Prefetch& prefetch = entry->second;
+  const auto entry = backlogs_.find(ObjectId{reply.actor()});
+  if (entry == backlogs_.end()) return false;
+  Backlog& backlog = entry->second;
   const auto request =
-      std::ranges::find(prefetch.requests, reply.request_number(),
-                        [](const auto& pair) { return pair.second.request_number(); });
-  if (request == prefetch.requests.end()) return false;
-  if (reply.kind() == proto::KIND_PLAYER_CHARACTER) prefetch.character_ids.insert(request->first);
-  prefetch.requests.erase(request);
+      std::ranges::find(backlog.requests, reply.request_number(),
+                        [](const auto& pair) { return pair.second.message.request_number(); });
+  if (request == backlog.requests.end()) return false;
+  if (reply.kind() == proto::KIND_PLAYER_CHARACTER)
+    backlog.character_ids.insert(request->first.first);
+  backlog.finished_requests.insert(request->first);
+  backlog.requests.erase(request);
   return true;
 }
 
 bool TargetPrefetcher::is_known_character(ObjectId actor, ObjectId target) const {
-  const auto entry = prefetches_.find(actor);
-  return entry != prefetches_.end() && entry->second.character_ids.contains(target);
+  const auto entry = backlogs_.find(actor);
+  return entry != backlogs_.end() && entry->second.character_ids.contains(target);
 }
 
-void TargetPrefetcher::append_pins(std::vector<PartyPin*>& pins) {
-  for (auto& [actor, prefetch] : prefetches_) pins.push_back(&prefetch.pin);
+bool TargetPrefetcher::keeps_loan(const LoanTable::Entry& loan, Instant now) const {
+  const auto entry = backlogs_.find(ObjectId{loan.message->target()});
+  if (entry == backlogs_.end() || loan.is_recalled ||
+      now - loan.arrival_time >= input_timing.prefetch_timeout ||
+      writer_.is_locked(writer_.get_store().get(entry->first))) {
+    return false;
+  }
+  return std::ranges::any_of(entry->second.predictions, [&](const auto& pair) {
+    const std::vector<ObjectId>& parties = pair.second.parties;
+    return std::ranges::find_first_of(parties, loan.usable_root_ids) != parties.end();
+  });
 }
 
 void TargetPrefetcher::poll() {
-  for (auto& [actor, prefetch] : prefetches_) {
+  for (auto& [actor, backlog] : backlogs_) {
     const Instant now = context_.environment.get_time();
-    if (now < prefetch.request_time) continue;
-    if (!std::exchange(prefetch.has_selected_targets, true)) select_targets(actor, prefetch);
-    const bool has_ended =
-        now >= prefetch.end_time || writer_.is_locked(writer_.get_store().get(actor));
-    std::erase_if(prefetch.requests,
-                  [&](const auto& pair) { return has_ended || writer_.is_available(pair.first); });
-    for (const auto& [target, request] : prefetch.requests) {
-      proto::ToReplica message;
-      *message.mutable_target_request() = request;
-      context_.outbox.send_request(message);
+    if (now < backlog.poll_time) continue;
+    const bool is_stalled = now - backlog.progress_time >= input_timing.prefetch_timeout;
+    backlog.poll_time = is_stalled ? Instant::max() : now + input_timing.request_interval;
+    backlog.has_started = true;
+    if (is_stalled || writer_.is_locked(writer_.get_store().get(actor))) continue;
+    predict_parties(actor, backlog);
+    std::set<ObjectId> parties;
+    for (const auto& [sequence, prediction] : backlog.predictions) {
+      parties.insert(prediction.parties.begin(), prediction.parties.end());
+      for (const ObjectId party : prediction.parties)
+        request_party(actor, backlog, prediction, party, now);
     }
-    prefetch.request_time = prefetch.requests.empty() ? Instant::max() : now + request_interval;
+    std::erase_if(backlog.requests,
+                  [&](const auto& pair) { return !parties.contains(pair.first.first); });
+    std::erase_if(backlog.finished_requests,
+                  [&](const RequestKey& key) { return !parties.contains(key.first); });
+    std::erase_if(backlog.character_ids, [&](ObjectId id) { return !parties.contains(id); });
   }
 }
 
 Instant TargetPrefetcher::get_poll_time() const {
   Instant time = Instant::max();
-  for (const auto& [actor, prefetch] : prefetches_) time = std::min(time, prefetch.request_time);
+  for (const auto& [actor, backlog] : backlogs_) time = std::min(time, backlog.poll_time);
   return time;
 }
 
-void TargetPrefetcher::select_targets(ObjectId actor, Prefetch& prefetch) {
-  const game::ParsedAction& waiting = prefetch.waiting_action;
-  const bool needs_colocation = waiting.reach != game::Reach::remote;
-  const std::set<ObjectId> character_ids = std::exchange(prefetch.character_ids, {});
-  prefetch.pin = {actor, to_microseconds(context_.get_world_time())};
-  prefetch.pin.record_progress(context_.environment.get_time());
-  for (const auto& [sequence, input] : controllers_.at(actor).actions) {
-    if (sequence > prefetch.sequence + max_prefetched_action_count) break;
-    if (sequence == prefetch.sequence) continue;
-    const game::ParsedAction later =
-        game::parse_action(actor, input.action().action(), input.action().is_privileged());
-    const ObjectId target{later.action.target()};
-    if (later.refusal != proto::RESULT_OK || target == ObjectId{} ||
-        later.action.type_case() != waiting.action.type_case() ||
-        later.action.script().name() != waiting.action.script().name()) {
+void TargetPrefetcher::predict_parties(ObjectId actor, Backlog& backlog) {
+  for (const auto& [sequence, input] : controllers_.at(actor).actions | std::views::drop(1) |
+                                           std::views::take(max_prefetched_action_count)) {
+    const auto [entry, is_new] = backlog.predictions.try_emplace(sequence);
+    auto& [parsed, is_privileged, parties, is_final] = entry->second;
+    if (is_new) {
+      is_privileged = input.action().is_privileged();
+      parsed = game::parse_action(actor, input.action().action(), is_privileged);
+      const script::Runtime* runtime = context_.scripts.get_runtime();
+      if (runtime != nullptr) runtime->prepare_action(actor, is_privileged, parsed);
+      // Only the action's own request can check the range of a nearby target.
+      if (parsed.refusal != proto::RESULT_OK ||
+          (parsed.reach == game::Reach::nearby && !parsed.parties.empty())) {
+        continue;
+      }
+      parties = parsed.parties;
+      is_final = !parsed.action.has_script();
+    }
+    if (is_final || !scripts_.can_predict_parties() ||
+        !std::ranges::all_of(parties, [&](ObjectId id) { return writer_.is_available(id); })) {
       continue;
     }
-    if (needs_colocation) {
-      prefetch.pin.parties.push_back(target);
-    } else if (character_ids.contains(target)) {
-      prefetch.character_ids.insert(target);
-      continue;
+    const std::size_t known_count = parties.size();
+    for (const ObjectId party : scripts_.predict_parties(actor, parsed, is_privileged, parties)) {
+      if (party != actor && std::ranges::count(parties, party) == 0) parties.push_back(party);
     }
-    proto::TargetRequest& request = prefetch.requests[target];
-    if (request.request_number() == 0) request.set_request_number(++context_.target_request_count);
+    is_final = parties.size() == known_count;
+  }
+}
+
+void TargetPrefetcher::request_party(ObjectId actor, Backlog& backlog, const Prediction& prediction,
+                                     ObjectId party, Instant now) {
+  const bool is_script = prediction.parsed.action.has_script();
+  const RequestKey key{party, is_script || prediction.parsed.reach != game::Reach::remote};
+  if (writer_.is_available(party)) {
+    backlog.finished_requests.insert(key);
+    backlog.requests.erase(key);
+  }
+  if (backlog.finished_requests.contains(key) ||
+      writer_.get_creation_gate().blocks_target_request(party)) {
+    return;
+  }
+  auto& [request, send_time] = backlog.requests[key];
+  if (request.request_number() == 0) {
+    request.set_request_number(++context_.target_request_count);
     request.set_actor(to_number(actor));
     request.set_borrower(to_number(actor));
-    request.set_target(to_number(target));
-    request.set_needs_colocation(needs_colocation);
-    request.set_pulls_target(waiting.action.has_script());
-    request.set_priority(prefetch.pin.priority);
+    request.set_target(to_number(party));
+    request.set_needs_colocation(key.second);
+    request.set_pulls_target(is_script);
+    request.set_priority(to_microseconds(context_.get_world_time()));
     request.set_is_prefetch(true);
+    request.set_keeps_actor(true);
+  } else if (now - send_time <
+             context_.scale_request_interval(input_timing.prefetch_request_interval)) {
+    return;
   }
+  send_time = now;
+  proto::ToReplica message;
+  *message.mutable_target_request() = request;
+  context_.outbox.send_request(message);
 }
 
 }  // namespace nimbara::simulation

@@ -1,53 +1,69 @@
-// While an action waits for its distant target, requests those of the actor's following actions of
-// the same type. A backlog then doesn't take one round trip between shards per action.
+// Once an action has waited for a party, fetches the parties of the actor's queued actions in
+// parallel. A backlog then doesn't take one round trip for each object.
 #pragma once
 
 #include "game/actions/actions.h"
 #include "simulation/clock/controller.h"
-#include "simulation/writer/party_pin.h"
+#include "simulation/scripts/script_action_runner.h"
 
 namespace nimbara::simulation {
 
-// Its requests are younger than that of the waiting action, so they can't cause a deadlock.
+// What it fetches is a cache: any waiting action or handler may take an object away, so it causes
+// no deadlock, and a wrong prediction costs only time.
 class TargetPrefetcher {
  public:
-  TargetPrefetcher(SessionContext& context, const PartitionWriter& writer,
+  TargetPrefetcher(SessionContext& context, PartitionWriter& writer, ScriptActionRunner& scripts,
                    const ControllerTable& controllers)
-      : context_(context), writer_(writer), controllers_(controllers) {}
+      : context_(context), writer_(writer), scripts_(scripts), controllers_(controllers) {}
 
-  // The actor's first action, `parsed`, waits for its target, which may be at any distance.
-  void start_prefetch(ObjectId actor, const game::ParsedAction& parsed);
-  // Call it after removing the action from the controller.
-  void finish_action(ObjectId actor, const game::ParsedAction& parsed);
-  void release_actor(ObjectId actor) { prefetches_.erase(actor); }
+  // The actor's first action waits for a party that may be at any distance.
+  void start_prefetch(ObjectId actor);
+  // Call it after removing the first action from the controller.
+  void finish_action(ObjectId actor);
+  void release_actor(ObjectId actor) { backlogs_.erase(actor); }
 
   // Returns false for the answer to another request.
   bool handle_target_reply(const proto::TargetReply& reply);
   // Characters are never deleted, so such an answer stays valid.
   [[nodiscard]] bool is_known_character(ObjectId actor, ObjectId target) const;
-  void append_pins(std::vector<PartyPin*>& pins);
+  // Returns whether `loan` stays for a queued action of its borrower.
+  [[nodiscard]] bool keeps_loan(const LoanTable::Entry& loan, Instant now) const;
 
   void poll();
   [[nodiscard]] Instant get_poll_time() const;
 
  private:
-  struct Prefetch {
-    std::uint64_t sequence = 0;  // Of the waiting action.
-    game::ParsedAction waiting_action;
-    bool has_selected_targets = false;
-    Instant request_time;
-    Instant end_time;                                   // Of the repetitions.
-    std::map<ObjectId, proto::TargetRequest> requests;  // The unanswered ones, by target.
+  struct Prediction {
+    game::ParsedAction parsed;
+    bool is_privileged = false;
+    std::vector<ObjectId> parties;
+    bool is_final = true;  // Otherwise a run with all of `parties` may find a further one.
+  };
+  struct Request {
+    proto::TargetRequest message;
+    Instant send_time;
+  };
+  using RequestKey = std::pair<ObjectId, bool>;  // The target, and needs_colocation.
+  struct Backlog {
+    Instant progress_time;  // Of the start, or of the latest result.
+    Instant poll_time;
+    bool has_started = false;
+    std::map<std::uint64_t, Prediction> predictions;  // By sequence.
+    std::map<RequestKey, Request> requests;
+    // These are repeated only after an action of the actor has used their target.
+    std::set<RequestKey> finished_requests;
     std::set<ObjectId> character_ids;
-    PartyPin pin;
   };
 
-  void select_targets(ObjectId actor, Prefetch& prefetch);
+  void predict_parties(ObjectId actor, Backlog& backlog);
+  void request_party(ObjectId actor, Backlog& backlog, const Prediction& prediction, ObjectId party,
+                     Instant now);
 
   SessionContext& context_;
-  const PartitionWriter& writer_;
+  PartitionWriter& writer_;
+  ScriptActionRunner& scripts_;
   const ControllerTable& controllers_;
-  std::map<ObjectId, Prefetch> prefetches_;  // By actor.
+  std::map<ObjectId, Backlog> backlogs_;  // By actor.
 };
 
 }  // namespace nimbara::simulation

@@ -157,7 +157,9 @@ void Partition::handle_order(const proto::HandoffOrder& order) {
 Instant Partition::poll() {
   const Instant now = context_.environment.get_time();
   scripts_.get_jobs().start_poll();
-  inputs_.start_poll();
+  inputs_.start_poll(now);
+  window_.remove_saved_steps(context_.outbox.get_saved_sequence(), now);
+  context_.log_delay = window_.get_log_delay(now);
   if (now >= inputs_.get_retry_time()) retry_handlers();
   for (const proto::Message& message : attacks_.take_messages()) {
     if (has_object(ObjectId{message.target()})) handle_message(message);
@@ -169,7 +171,7 @@ Instant Partition::poll() {
       to_number(previous_slot) - to_number(scheduler_.get_covered_slot()));
   scripts_.get_timers().follow_clock(context_.step_duration * regressed_slot_count);
   for (const auto& [slot, root_ids] : movement_.take_resumed_roots()) catch_up(root_ids, slot);
-  if (can_start_step() && scheduler_.get_covered_slot() < current_slot &&
+  if (can_start_step() && get_next_step_slot() <= current_slot &&
       now >= scheduler_.get_earliest_step_time()) {
     scheduler_.start_step(now, script_costs_.get_total_cost());
     scripts_.start_step(get_successor(scheduler_.get_covered_slot()));
@@ -194,8 +196,7 @@ Instant Partition::poll() {
 
   if (scheduler_.is_step_running() || (scripts_.has_due_handlers() && can_start_step())) return now;
   const Instant step_time =
-      can_start_step() ? context_.get_start_time(get_successor(scheduler_.get_covered_slot()))
-                       : Instant::max();
+      can_start_step() ? context_.get_start_time(get_next_step_slot()) : Instant::max();
   return std::min(
       {std::max(std::min(step_time, get_early_step_time()), scheduler_.get_earliest_step_time()),
        inputs_.get_retry_time(), planner_.get_order_deadline(), loans_.get_poll_time(),
@@ -286,18 +287,16 @@ void Partition::catch_up(std::span<const ObjectId> root_ids, Slot covered_slot) 
   scripts_.get_presence().record_zone_changes(member_ids);
 }
 
-bool Partition::can_start_step() {
-  while (!unsaved_steps_.empty() &&
-         unsaved_steps_.front() <= context_.outbox.get_saved_sequence()) {
-    unsaved_steps_.pop_front();
-  }
-  return !scheduler_.is_step_running() && unsaved_steps_.size() < max_unsaved_step_count;
+bool Partition::can_start_step() { return !scheduler_.is_step_running() && !window_.is_full(); }
+
+Slot Partition::get_next_step_slot() const {
+  return Slot{to_number(scheduler_.get_covered_slot()) + window_.get_slot_count_per_step()};
 }
 
 Instant Partition::get_early_step_time() {
-  if (!movement_.can_step_early() || !can_start_step()) return Instant::max();
-  return context_.get_start_time(get_successor(scheduler_.get_covered_slot())) -
-         scheduler_.get_early_step_lead();
+  if (!movement_.can_step_early() || !can_start_step() || window_.get_slot_count_per_step() > 1)
+    return Instant::max();
+  return context_.get_start_time(get_next_step_slot()) - scheduler_.get_early_step_lead();
 }
 
 void Partition::step_early() {
@@ -312,7 +311,8 @@ void Partition::finish_step() {
   const Instant start_time = context_.environment.get_time();
   const Slot previous_slot = scheduler_.get_covered_slot();
   is_shedding_handlers_ = scripts_.has_due_handlers();
-  const bool has_stalled = scheduler_.finish_step(start_time, context_.get_current_slot());
+  const bool has_stalled = scheduler_.finish_step(start_time, context_.get_current_slot(),
+                                                  window_.get_slot_count_per_step() > 1);
   if (has_stalled) inputs_.restart_input_timers();
   std::vector<ObjectId> idle_ids =
       inputs_.expire_characters([&](const Object& root) { return movement_.is_suspended(root); });
@@ -332,7 +332,7 @@ void Partition::finish_step() {
   }
   movement_.step_all(previous_slot, slot);
   writer_.set_clock_rate(scheduler_.get_clock_rate_permille());
-  unsaved_steps_.push_back(writer_.send_batch(proto::BATCH_STEP, slot));
+  window_.record_step(writer_.send_batch(proto::BATCH_STEP, slot), start_time);
   scripts_.get_presence().record_zone_changes();
   scheduler_.record_step_cost(context_.environment.get_time() - start_time + handler_cost);
   refresh_changed_roots();

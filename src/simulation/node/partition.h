@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "simulation/clock/step_window.h"
 #include "simulation/handoff/dormancy_planner.h"
 #include "simulation/input/attack_queue.h"
 #include "simulation/node/handoff_writer.h"
@@ -57,6 +58,7 @@ class Partition {
   [[nodiscard]] bool can_catch_up(Slot covered_slot) const;
   void catch_up(std::span<const ObjectId> root_ids, Slot covered_slot);
   [[nodiscard]] bool can_start_step();
+  [[nodiscard]] Slot get_next_step_slot() const;
   // Returns Instant::max() if no early step is outstanding or allowed.
   [[nodiscard]] Instant get_early_step_time();
   void step_early();
@@ -85,7 +87,7 @@ class Partition {
                           loans_,          movement_, scheduler_};
   DormancyPlanner dormancy_{context_.environment, store_, scripts_};
   ScriptCostTable script_costs_{store_, scripts_.get_jobs().get_costs()};
-  std::deque<Sequence> unsaved_steps_;
+  StepWindow window_;
   bool is_shedding_handlers_ = false;
 };
 

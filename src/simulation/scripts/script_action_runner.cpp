@@ -4,6 +4,7 @@
 
 #include "core/check.h"
 #include "game/transaction/objects.h"
+#include "simulation/scripts/prediction_host.h"
 
 namespace nimbara::simulation {
 namespace {
@@ -81,11 +82,33 @@ bool ScriptActionRunner::run_action(ObjectId actor, const proto::Input::Action& 
   return result != JobResult::waiting;
 }
 
-bool ScriptActionRunner::is_awaiting_party(ObjectId actor, ObjectId party) const {
+bool ScriptActionRunner::is_awaiting_party(ObjectId actor) const {
   const ScriptJob* job = jobs_.find_job(JobType::action, actor);
   NIMBARA_CHECK(job != nullptr, "actor {} has no waiting action", to_number(actor));
-  const std::vector<ObjectId>& parties = job->get_pin().parties;
-  return !parties.empty() && parties.back() == party;
+  return job->is_waiting_for_object();
+}
+
+std::vector<ObjectId> ScriptActionRunner::predict_parties(ObjectId actor, game::ParsedAction parsed,
+                                                          bool is_privileged,
+                                                          std::span<const ObjectId> parties) {
+  // A reload may have removed the handler.
+  if (!prepare_action(actor, is_privileged, parsed) || parsed.refusal != proto::RESULT_OK ||
+      (has_waiting_action(actor) && !is_awaiting_party(actor))) {
+    return {};
+  }
+  const Instant start_time = context_.environment.get_time();
+  PredictionHost host(context_, writer_, actor);
+  script::Outcome outcome;
+  writer_.run_with_loans(parties, [&] {
+    return writer_.run_transaction(actor, "", [&](game::Transaction& transaction) {
+      outcome =
+          context_.scripts.get_runtime()->run_action(transaction, host, parsed, is_privileged);
+      throw game::Refusal{};
+    });
+  });
+  context_.environment.record_script_instructions(outcome.instruction_count);
+  jobs_.record_spent_time(start_time);
+  return std::move(outcome.parties);
 }
 
 void ScriptActionRunner::finish_action(ObjectId actor) {

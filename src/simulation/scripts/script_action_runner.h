@@ -25,8 +25,14 @@ class ScriptActionRunner {
   [[nodiscard]] bool has_waiting_action(ObjectId actor) const {
     return jobs_.find_job(JobType::action, actor) != nullptr;
   }
-  // Returns whether the actor's waiting action was undone for reading `party`.
-  [[nodiscard]] bool is_awaiting_party(ObjectId actor, ObjectId party) const;
+  // Returns whether the actor's waiting action was undone for reading an absent object.
+  [[nodiscard]] bool is_awaiting_party(ObjectId actor) const;
+  [[nodiscard]] bool can_predict_parties() const { return !jobs_.must_yield(); }
+  // Runs a queued action with the loans of `parties`, and undoes it. Returns the roots that it has
+  // read, up to the first absent one.
+  [[nodiscard]] std::vector<ObjectId> predict_parties(ObjectId actor, game::ParsedAction parsed,
+                                                      bool is_privileged,
+                                                      std::span<const ObjectId> parties);
   // Call it when the actor's first action has its result, or is discarded.
   void finish_action(ObjectId actor);
   void release_root(ObjectId id);

@@ -176,7 +176,7 @@ void ScriptJob::send_request() {
     request_time_ = context_.environment.get_time() + page->repeat_interval;
     page->repeat_interval = std::min(2 * page->repeat_interval, max_page_request_interval);
   } else if (const auto* target = std::get_if<ObjectId>(&request_)) {
-    request_time_ = poll_time_;
+    request_time_ = poll_time_ - poll_interval + context_.scale_request_interval(poll_interval);
     proto::TargetRequest& request = *message.mutable_target_request();
     CreationGate& gate = writer_.get_creation_gate();
     if (gate.has_root(pin_.root)) {

@@ -42,6 +42,9 @@ class ScriptJob final : public script::Host {
   // The next run waits until `condition` holds.
   void request_condition(Condition condition) { request_ = std::move(condition); }
   [[nodiscard]] bool is_waiting_for_condition() const;
+  [[nodiscard]] bool is_waiting_for_object() const {
+    return std::holds_alternative<ObjectId>(request_);
+  }
   // The next run then fails, and records that like any failure.
   void record_failed_commit() { has_commit_failed_ = true; }
   // Call it after a run that must be repeated, outside any transaction.

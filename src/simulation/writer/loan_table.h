@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "core/time.h"
 #include "objects/object_store.h"
 #include "protocol/peer.pb.h"
 
@@ -16,7 +17,9 @@ class LoanTable {
     std::shared_ptr<const proto::Message> message;
     std::vector<ObjectId> usable_root_ids;  // Empty once a root has a pending link.
     proto::HandoffOrder recall;             // Only requests that are older keep the loan.
-    bool is_stopped = false;  // The group stands still, so the lent poses are current.
+    bool is_stopped = false;   // The group stands still, so the lent poses are current.
+    bool is_recalled = false;  // By a request of any age.
+    Instant arrival_time;
   };
 
   // Inserts the loan, or replaces its message.

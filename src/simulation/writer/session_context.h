@@ -14,6 +14,10 @@ class GhostFeed;
 class PartitionWriter;
 
 struct SessionContext {
+  // Repetitions would add to the load of a leader that has yet to read the first request.
+  [[nodiscard]] Duration scale_request_interval(Duration interval) const {
+    return log_delay < 250ms ? interval : std::clamp<Duration>(log_delay / 4, interval, 250ms);
+  }
   Environment& environment;
   const WorldClock& clock;
   const game::ObstacleGrid& saved_doors;
@@ -24,6 +28,7 @@ struct SessionContext {
   game::Terrain terrain{definition};
   game::Content content{definition};  // That of the running scripts.
   ScriptLibrary scripts;
+  Duration log_delay{};  // StepWindow::get_log_delay of the partition that was polled last.
   std::uint64_t target_request_count = 0;
   Duration step_duration = Duration{1s} / std::max(1U, definition.tick_hz());
   proto::PartitionMap map;

@@ -1,6 +1,4 @@
 // A backlog of actions on distant targets, with slow links between the shards.
-#include <gtest/gtest-spi.h>
-
 #include "tests/unit/authority/authority_fixture.h"
 #include "tests/unit/districts/district_city.h"
 #include "tests/unit/script/test_content.h"
@@ -68,8 +66,7 @@ TEST_P(DistantBacklogTest, BacklogsInOppositeOrdersBothDrain) {
 
 using DistantArgumentBacklogTest = DistantBacklogTest;
 
-// Expected to fail: a known issue of README.md.
-TEST_F(DistantArgumentBacklogTest, KnownDefectArgumentsAreFetchedSerially) {
+TEST_F(DistantArgumentBacklogTest, ArgumentsAreFetchedInParallel) {
   for (std::size_t index = 0; index < target_count; index += 2) {
     const std::string arguments =
         fmt::format("list {{ elements {{ object: {} }} elements {{ object: {} }} }}",
@@ -79,14 +76,12 @@ TEST_F(DistantArgumentBacklogTest, KnownDefectArgumentsAreFetchedSerially) {
 
   cluster.run_for(5s);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_driver().is_idle()), "is_idle");
-  wait_until([&] { return get_driver().is_idle(); }, 60s);
+  EXPECT_TRUE(get_driver().is_idle());
   cluster.run_for(2s);
   for (const ObjectId target : targets_) EXPECT_EQ(find_object(target)->data->balance(), 101);
 }
 
-// Expected to fail: a known issue of README.md.
-TEST_F(DistantArgumentBacklogTest, KnownDefectComputedObjectsAreFetchedSerially) {
+TEST_F(DistantArgumentBacklogTest, ComputedObjectsAreFetchedInParallel) {
   for (const ObjectId target : targets_) {
     const std::string arguments = fmt::format("integer: {}", to_number(target));
     get_driver().queue_action(actor_, script::make_script_action("credit_id", {}, arguments));
@@ -94,14 +89,13 @@ TEST_F(DistantArgumentBacklogTest, KnownDefectComputedObjectsAreFetchedSerially)
 
   cluster.run_for(5s);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_driver().is_idle()), "is_idle");
+  EXPECT_TRUE(get_driver().is_idle());
   EXPECT_THAT(get_driver().get_results(actor_), testing::Each(proto::RESULT_OK));
 }
 
 using TeleportBacklogTest = DistantBacklogTest;
 
-// Expected to fail: a known issue of README.md.
-TEST_F(TeleportBacklogTest, KnownDefectRepeatedTargetsAreFetchedSerially) {
+TEST_F(TeleportBacklogTest, RepeatedTargetsAreFetchedOnce) {
   proto::Action action;
   for (std::size_t index = 0; index < target_count; ++index) {
     action.set_target(to_number(targets_[index % 3]));
@@ -111,9 +105,38 @@ TEST_F(TeleportBacklogTest, KnownDefectRepeatedTargetsAreFetchedSerially) {
 
   cluster.run_for(5s);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_driver().is_idle()), "is_idle");
-  wait_until([&] { return get_driver().is_idle(); }, 120s);
+  EXPECT_TRUE(get_driver().is_idle());
   EXPECT_THAT(get_driver().get_results(actor_), testing::Each(proto::RESULT_OK));
+}
+
+// Each teleport takes its target to a random district, on servers whose disks sync slowly.
+TEST(CityTeleportBacklogTest, TeleportTakesLessThanOneCommit) {
+  constexpr int teleport_count = 200;
+  constexpr Duration sync_duration = 40ms;
+  const std::array venues{make_pose(995, 995), make_pose(1'004, 400), make_pose(300, 300),
+                          make_pose(1'600, 1'600)};
+  DistrictCity city;
+  std::array<ObjectId, 20> targets{};
+  for (ObjectId& target : targets) target = city.add_character(0, venues[0]);
+  const ObjectId actor = city.add_character(0, make_pose(850, 850));
+  city.start_city(/*node_count_per_shard=*/2);
+  city.get_driver().action_window = 32;
+  for (const DistrictCity::Replica& replica : city.replicas)
+    replica.host->background_delay = {sync_duration, sync_duration};
+  city.cluster.run_for(3s);
+  Scheduler& scheduler = city.cluster.get_scheduler();
+  for (int index = 0; index < teleport_count; ++index) {
+    proto::Action action;
+    action.set_target(to_number(targets[scheduler.draw_number() % targets.size()]));
+    *action.mutable_teleport() = to_proto(venues[scheduler.draw_number() % venues.size()]);
+    city.get_driver().queue_action(actor, action);
+  }
+  const Instant start_time = scheduler.get_time();
+
+  city.wait_until([&] { return city.get_driver().is_idle(); }, 120s);
+
+  EXPECT_LT((scheduler.get_time() - start_time) / teleport_count, sync_duration);
+  EXPECT_THAT(city.get_driver().get_results(actor), testing::Each(proto::RESULT_OK));
 }
 
 INSTANTIATE_TEST_SUITE_P(Actions, DistantBacklogTest,
