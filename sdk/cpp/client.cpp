@@ -9,6 +9,7 @@
 #include "correction.h"
 #include "game/transaction/constants.h"
 #include "gateway_pair.h"
+#include "input_pacer.h"
 #include "interpolation.h"
 #include "protocol/codec/conversions.h"
 #include "view_decoder.h"
@@ -114,8 +115,27 @@ class Client::Session final : private sdk::GatewayPair::Listener {
     move.set_jump_sequence(jump_sequence_ > private_state_.last_move_sequence ? jump_sequence_ : 0);
     latest_move_.resize(move.ByteSizeLong());
     move.SerializeWithCachedSizesToArray(latest_move_.data());
-    transmit_move(std::move(move));
+    has_unsent_move_ = true;
+    if (admit_move(environment_.get_time())) transmit_move(std::move(move));
     return move_sequence_;
+  }
+
+  // Returns whether the latest move is due now, and then counts it as sent.
+  bool admit_move(Instant now) {
+    if (!has_unsent_move_ || now < move_pacer_.get_send_time(now)) return false;
+    has_unsent_move_ = false;
+    move_pacer_.record_send(move_sequence_, now);
+    return true;
+  }
+
+  // Sends the inputs that the pacers have held. Returns when the next is due.
+  Instant send_due_inputs(Instant now) {
+    move_pacer_.record_confirmation(private_state_.last_move_sequence, now);
+    if (admit_move(now)) send_latest_move();
+    send_new_actions(now);
+    return std::min(
+        has_unsent_move_ ? move_pacer_.get_send_time(now) : Instant::max(),
+        unsent_sequence_ < get_window_end() ? action_pacer_.get_send_time(now) : Instant::max());
   }
 
   void send_latest_move() {
@@ -132,21 +152,41 @@ class Client::Session final : private sdk::GatewayPair::Listener {
     gateways_.send_message(std::move(message));
   }
 
-  void transmit_action(std::uint64_t sequence, const proto::Action& action) {
-    if (sequence >= first_sequence_ + max_action_window) return;
+  [[nodiscard]] proto::ToGateway make_action_message(std::uint64_t sequence,
+                                                     const proto::Action& action) const {
     proto::ToGateway message;
     message.mutable_action()->set_sequence(sequence);
     message.mutable_action()->set_acknowledged_sequence(first_sequence_ - 1);
     message.mutable_action()->set_action(action.SerializeAsString());
-    gateways_.send_message(std::move(message));
+    return message;
+  }
+
+  void transmit_action(std::uint64_t sequence, const proto::Action& action) {
+    if (sequence < first_sequence_ + max_action_window)
+      gateways_.send_message(make_action_message(sequence, action));
+  }
+
+  [[nodiscard]] std::uint64_t get_window_end() const {
+    return first_sequence_ + std::min(actions_.size(), max_action_window);
   }
 
   // Sends the actions in the window that the active connection has not carried.
-  void send_new_actions() {
-    const std::uint64_t end = first_sequence_ + std::min(actions_.size(), max_action_window);
-    for (unsent_sequence_ = std::max(unsent_sequence_, first_sequence_); unsent_sequence_ < end;
-         ++unsent_sequence_) {
-      transmit_action(unsent_sequence_, actions_[unsent_sequence_ - first_sequence_]);
+  void send_new_actions(Instant now) {
+    if (state_ != State::logged_in) return;
+    action_pacer_.record_confirmation(first_sequence_ - 1, now);
+    const bool is_urgent = unsent_sequence_ == 0 || logout_deadline_;
+    unsent_sequence_ = std::max(unsent_sequence_, first_sequence_);
+    if (!is_urgent && now < action_pacer_.get_send_time(now)) return;
+    while (unsent_sequence_ < get_window_end()) {
+      proto::ToGateway message =
+          make_action_message(unsent_sequence_, actions_[unsent_sequence_ - first_sequence_]);
+      while (++unsent_sequence_ < get_window_end() &&
+             message.ByteSizeLong() < max_client_message_byte_count / 2) {
+        message.mutable_action()->add_later_actions(
+            actions_[unsent_sequence_ - first_sequence_].SerializeAsString());
+      }
+      action_pacer_.record_send(unsent_sequence_ - 1, now);
+      gateways_.send_message(std::move(message));
     }
   }
 
@@ -160,6 +200,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
 
   void request_logout() {
     if (!logout_deadline_ || is_logout_sent_ || actions_.size() > max_action_window) return;
+    send_new_actions(environment_.get_time());
     send_logout(/*is_immediate=*/false);
   }
 
@@ -174,7 +215,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
     unsent_sequence_ = 0;
     is_logout_sent_ = false;
     send_latest_move();
-    send_new_actions();
+    send_new_actions(environment_.get_time());
     if (is_inspection_pending_ || inspection_.is_accessible) request_inspection();
     request_logout();
   }
@@ -215,7 +256,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
     const bool is_corrected = detect_correction();
     const std::vector<const proto::ActionResult*> results = accept_results(frame);
     if (is_login || !results.empty()) {
-      send_new_actions();
+      send_new_actions(environment_.get_time());
       request_logout();
     }
 
@@ -374,6 +415,9 @@ class Client::Session final : private sdk::GatewayPair::Listener {
 
   sdk::Interpolator interpolator_;
   sdk::CorrectionDetector correction_detector_;
+  sdk::InputPacer move_pacer_{/*max_interval=*/200ms};
+  sdk::InputPacer action_pacer_{/*max_interval=*/750ms};
+  bool has_unsent_move_ = false;
   std::uint64_t move_sequence_ = 0;
   std::uint64_t jump_sequence_ = 0;  // Of the latest move that has requested a jump.
   // A serialized Move, or empty. A Protobuf object would keep heap blocks until the next move,
@@ -429,7 +473,7 @@ std::uint64_t Client::send_action(const proto::Action& action) {
   check_action_size(action);
   if (session_->actions_.size() >= session_->max_action_count_) return 0;
   session_->actions_.push_back(action);
-  session_->send_new_actions();
+  session_->send_new_actions(session_->environment_.get_time());
   return session_->first_sequence_ + session_->actions_.size() - 1;
 }
 
@@ -522,11 +566,14 @@ void Client::handle_disconnect(ConnectionId connection) {
 
 Instant Client::poll() {
   const Instant logout_deadline = session_->logout_deadline_.value_or(Instant::max());
-  if (!is_finished() && session_->environment_.get_time() >= logout_deadline) {
+  const Instant now = session_->environment_.get_time();
+  const Instant send_time = is_logged_in() ? session_->send_due_inputs(now) : Instant::max();
+  if (!is_finished() && now >= logout_deadline) {
     session_->send_logout(/*is_immediate=*/true);
     session_->end_session(SessionEndReason::logged_out, "the logout was not confirmed in time");
   }
-  return is_finished() ? Instant::max() : std::min(logout_deadline, session_->gateways_.poll());
+  return is_finished() ? Instant::max()
+                       : std::min({logout_deadline, send_time, session_->gateways_.poll()});
 }
 
 bool Client::is_finished() const { return session_->state_ == Session::State::ended; }

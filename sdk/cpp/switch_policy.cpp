@@ -17,6 +17,9 @@ constexpr Duration min_standby_lead = 150ms;
 // every gateway is slow.
 constexpr Duration min_switch_delay = 30ms;
 constexpr Duration max_switch_delay = 750ms;
+// A gateway that only waits for the log still sends heartbeats. One that has sent nothing for this
+// long may have failed together with the leader, so the standby's log need not be stable yet.
+constexpr Duration min_failure_silence = 900ms;
 constexpr Duration max_recorded_gap = 2s;
 constexpr Duration gap_memory = 5s;
 // The last message, the suspicion, the probe, the switch delay (twice) and the activation each wait
@@ -83,13 +86,18 @@ void SwitchPolicy::record_heartbeat(const proto::FromGateway::Heartbeat& heartbe
     shared_fault_end_time_ = now + late_answer_memory;
   const bool is_usable = heartbeat.is_log_stable() && heartbeat.shard() == shard;
   const bool is_probe_answer = std::exchange(standby_.is_probe_pending, false);
-  if (!is_usable || standby.get_progress_time() < active.get_progress_time() + min_standby_lead) {
+  const bool has_active_failed = now - active.get_receive_time() >= min_failure_silence &&
+                                 standby.get_round_trip() <= max_timely_round_trip &&
+                                 standby.get_log_silence() < min_standby_lead &&
+                                 heartbeat.shard() == shard;
+  if (!(is_usable || has_active_failed) ||
+      standby.get_progress_time() < active.get_progress_time() + min_standby_lead) {
     standby_.good_time.reset();
   } else if (is_probe_answer && !standby_.good_time) {
     standby_.good_time = now;
-    standby_.switch_delay =
-        std::min(min_switch_delay + standby.get_round_trip() + 3 * standby.get_max_delay(),
-                 max_switch_delay);
+    standby_.switch_delay = std::min(min_switch_delay + standby.get_round_trip() +
+                                         (has_active_failed ? 0 : 3) * standby.get_max_delay(),
+                                     max_switch_delay);
     active.send_ping(shard, /*padding_byte_count=*/0);
   }
   standby_.is_swap_due = false;

@@ -1,6 +1,7 @@
 // The actions that have no result. Each is sent once per connection, and applies exactly once.
 import { create, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import type { Request } from "./gateway_connection.js";
+import { InputPacer } from "./input_pacer.js";
 import { parseState } from "./objects.js";
 import * as proto from "./protocol.js";
 import { decodeValue, type ObjectId, type Value } from "./values.js";
@@ -38,6 +39,8 @@ interface PendingAction {
 
 const WINDOW_SIZE = 64;
 const MAX_ACTION_BYTE_COUNT = 16_384;
+const MAX_BATCH_BYTE_COUNT = 32_768; // One further action may follow.
+const MAX_SEND_INTERVAL_MS = 750;
 const UNSENT_RESULT = create(proto.ActionResultSchema, { code: proto.ResultCode.RESULT_RATE_LIMITED });
 
 function decodeResult({ sequence, code, object, detail }: proto.ActionResult): ActionResult {
@@ -55,6 +58,7 @@ function decodeResult({ sequence, code, object, detail }: proto.ActionResult): A
 export class ActionQueue {
   readonly #sendRequest: (request: Request) => void;
   readonly #actions: PendingAction[]; // From #firstSequence on.
+  readonly #pacer = new InputPacer(MAX_SEND_INTERVAL_MS, this.flushActions.bind(this));
   #firstSequence: number;
   #unsentSequence = 0;
   #maxCount = Infinity;
@@ -96,23 +100,35 @@ export class ActionQueue {
     return result;
   }
 
-  /** Sends the actions in the window that the active connection has not carried. */
+  /** Like flushActions, but it waits while the results are late. */
   sendActions(): void {
+    this.#pacer.requestSend();
+  }
+
+  /** Sends the actions in the window that the active connection has not carried. */
+  flushActions(): void {
     const acknowledgedSequence = BigInt(this.#firstSequence - 1);
     const firstIndex = Math.max(0, this.#unsentSequence - this.#firstSequence);
     this.#unsentSequence = this.#firstSequence + firstIndex;
+    const batches: { sequence: bigint; action: Uint8Array; laterActions: Uint8Array[] }[] = [];
+    let byteCount = Infinity;
     for (const { bytes } of this.#actions.slice(firstIndex, WINDOW_SIZE)) {
       const sequence = BigInt(this.#unsentSequence++);
-      this.#sendRequest({
-        case: "action",
-        value: { sequence, acknowledgedSequence, action: bytes },
-      });
+      if (byteCount < MAX_BATCH_BYTE_COUNT) {
+        batches.at(-1)?.laterActions.push(bytes);
+      } else {
+        batches.push({ sequence, action: bytes, laterActions: [] });
+        byteCount = 0;
+      }
+      byteCount += bytes.length;
     }
+    if (batches.length > 0) this.#pacer.recordSend(this.#unsentSequence - 1);
+    for (const batch of batches) this.#sendRequest({ case: "action", value: { ...batch, acknowledgedSequence } });
   }
 
   resendActions(): void {
     this.#unsentSequence = 0;
-    this.sendActions();
+    this.flushActions();
   }
 
   /** Removes the actions that the frame shows as applied, and returns the results that are new. */
@@ -129,6 +145,7 @@ export class ActionQueue {
     if (appliedSequence >= this.#firstSequence) {
       this.#actions.splice(0, appliedSequence + 1 - this.#firstSequence);
       this.#firstSequence = appliedSequence + 1;
+      this.#pacer.recordConfirmation(appliedSequence);
     }
     return results;
   }
@@ -136,6 +153,7 @@ export class ActionQueue {
   /** Rejects the pending actions and all later ones. */
   rejectActions(error: Error): void {
     this.#endError = error;
+    this.#pacer.cancelSend();
     for (const action of this.#actions) action.reject?.(error);
   }
 

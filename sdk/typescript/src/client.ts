@@ -345,6 +345,7 @@ export class Client extends Emitter<ClientEvents> {
   #requestLogout(): void {
     if (this.#logoutState !== "due" || !this.#queue.hasSentAll) return;
     this.#logoutState = "sent";
+    this.#queue.flushActions();
     this.#sendRequest({ case: "logout", value: {} });
   }
 

@@ -2,6 +2,7 @@
 import { type Box, getHeightRange, ObstacleFinder } from "./collision.js";
 import { CorrectionDetector } from "./correction.js";
 import type { Request } from "./gateway_connection.js";
+import { InputPacer } from "./input_pacer.js";
 import {
   decodeLocation,
   encodeHeading,
@@ -22,6 +23,7 @@ import type { World } from "./world.js";
 
 type MoveMessage = Omit<Extract<Request, { case: "move" }>["value"], "$typeName" | "sequence">;
 
+const MAX_SEND_INTERVAL_MS = 200;
 const MAX_WALKING_SPEED = 8; // In m/s.
 const MILLIMETERS_PER_METER = 1000;
 // The server stops a character 100 steps after its last move.
@@ -43,6 +45,7 @@ export class Movement {
   location: Location = { x: 0, y: 0, z: 0, heading: 0, instance: 0 };
   steering: Steering = { memberIds: new Set(), maxSpeed: 0, canFly: false, obstacles: [] };
   readonly #view: View;
+  readonly #pacer = new InputPacer(MAX_SEND_INTERVAL_MS, this.resendMove.bind(this));
   readonly #sendRequest: (request: Request) => void;
   readonly #predictor = new Predictor();
   readonly #obstacleFinder = new ObstacleFinder();
@@ -125,6 +128,7 @@ export class Movement {
     const jumpSequence = BigInt(this.#jumpSequence > (this.#character?.lastMoveSequence ?? 0) ? this.#jumpSequence : 0);
     // The displayed heading may precede a teleport. A move can replace an unsaved one, and then carries its heading.
     const keepsHeading = this.#headingSequence < this.#sequence && this.#headingSequence <= (this.#character?.lastMoveSequence ?? 0);
+    this.#pacer.recordSend(this.#sequence);
     this.#sendRequest({
       case: "move",
       value: { ...this.#message, keepsHeading, jumpSequence, sequence: BigInt(this.#sequence) },
@@ -133,6 +137,7 @@ export class Movement {
 
   stopRepeating(): void {
     this.#isStopped = true;
+    this.#pacer.cancelSend();
     clearTimeout(this.#repeatTimer);
   }
 
@@ -145,6 +150,7 @@ export class Movement {
     now: number,
   ): boolean {
     this.#character = character;
+    this.#pacer.recordConfirmation(character.lastMoveSequence);
     this.#isMoveReplaced ||= character.parent !== this.#parent;
     this.#parent = character.parent;
     this.#stepDuration = world.stepDurationMs;
@@ -190,7 +196,7 @@ export class Movement {
     this.#isMoveReplaced = false;
     ++this.#sequence;
     if (hasHeading) this.#headingSequence = this.#sequence;
-    this.resendMove();
+    this.#pacer.requestSend();
   }
 
   #collectGroup(character: WorldObject): WorldObject[] {

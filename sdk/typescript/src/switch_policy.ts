@@ -13,6 +13,9 @@ const MIN_SWITCH_DELAY = 30;
 const MAX_SWITCH_DELAY = 750;
 const MAX_HEALTHY_LOG_SILENCE = 50;
 const MIN_STANDBY_LEAD = 150;
+// A gateway that only waits for the log still sends heartbeats. One that has sent nothing for this
+// long may have failed together with the leader, so the standby's log need not be stable yet.
+const MIN_FAILURE_SILENCE = 900;
 const MAX_RECORDED_GAP = 2000;
 const GAP_MEMORY = 5000;
 // Gaps raise the timeout above this only after a switch or a late answer of the standby.
@@ -105,10 +108,12 @@ export class SwitchPolicy {
     if (standby.roundTrip > MAX_TIMELY_ROUND_TRIP)
       this.#sharedFaultEndTime = now + LATE_ANSWER_MEMORY;
     const isUsable = heartbeat.isLogStable && heartbeat.shard === shard;
-    if (!isUsable || standby.progressTime < active.progressTime + MIN_STANDBY_LEAD) {
+    const hasActiveFailed = now - active.receiveTime >= MIN_FAILURE_SILENCE && standby.roundTrip <= MAX_TIMELY_ROUND_TRIP &&
+      heartbeat.logSilenceMs < MIN_STANDBY_LEAD && heartbeat.shard === shard;
+    if (!(isUsable || hasActiveFailed) || standby.progressTime < active.progressTime + MIN_STANDBY_LEAD) {
       state.lead = undefined;
     } else if (state.isProbePending && !state.lead) {
-      const delay = MIN_SWITCH_DELAY + standby.roundTrip + 3 * standby.maxDelay;
+      const delay = MIN_SWITCH_DELAY + standby.roundTrip + (hasActiveFailed ? 0 : 3 * standby.maxDelay);
       state.lead = { startTime: now, switchTime: now + Math.min(delay, MAX_SWITCH_DELAY) };
       active.sendPing(shard, 0);
     }

@@ -50,18 +50,28 @@ std::optional<std::string> InputQueue::add_move(const proto::ToGateway::Move& mo
 }
 
 std::optional<std::string> InputQueue::add_action(const proto::ToGateway::Action& action) {
-  if (action.action().size() > max_action_byte_count) {
-    return fmt::format("action {} has {} bytes; the limit is {}", action.sequence(),
-                       action.action().size(), max_action_byte_count);
-  }
   acknowledged_sequence_ = std::max(acknowledged_sequence_, action.acknowledged_sequence());
   actions_.erase(actions_.begin(), actions_.upper_bound(acknowledged_sequence_));
-  if (action.sequence() <= acknowledged_sequence_) return std::nullopt;
-  if (action.sequence() - acknowledged_sequence_ > max_action_window) {
-    return fmt::format("action {} is more than {} above acknowledged_sequence {}",
-                       action.sequence(), max_action_window, acknowledged_sequence_);
+  std::uint64_t sequence = action.sequence();
+  std::optional<std::string> error = queue_action(sequence, action.action());
+  for (const std::string& later_action : action.later_actions()) {
+    if (!error) error = queue_action(++sequence, later_action);
   }
-  actions_.try_emplace(action.sequence(), PendingAction{action.action()});
+  return error;
+}
+
+std::optional<std::string> InputQueue::queue_action(std::uint64_t sequence,
+                                                    const std::string& action) {
+  if (action.size() > max_action_byte_count) {
+    return fmt::format("action {} has {} bytes; the limit is {}", sequence, action.size(),
+                       max_action_byte_count);
+  }
+  if (sequence <= acknowledged_sequence_) return std::nullopt;
+  if (sequence - acknowledged_sequence_ > max_action_window) {
+    return fmt::format("action {} is more than {} above acknowledged_sequence {}", sequence,
+                       max_action_window, acknowledged_sequence_);
+  }
+  actions_.try_emplace(sequence, PendingAction{action});
   return std::nullopt;
 }
 

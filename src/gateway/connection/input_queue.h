@@ -60,6 +60,8 @@ class InputQueue {
     bool is_rate_limited = false;
   };
 
+  [[nodiscard]] std::optional<std::string> queue_action(std::uint64_t sequence,
+                                                        const std::string& action);
   [[nodiscard]] bool try_send(Delivery& delivery, RateLimiter& limiter, Instant now) const;
   void forward_move(const Object& character, Instant now, const InputWriter& writer);
 
