@@ -31,6 +31,7 @@ FailureDetector::FailureDetector(const CoordinatorOptions& options, Instant now)
     : options_(options), last_advance_time_(now) {}
 
 void FailureDetector::update_sessions(const ShardMetadata& metadata) {
+  const bool is_first_update = !std::exchange(has_updated_sessions_, true);
   std::erase_if(sessions_, [&](const auto& entry) {
     const auto session = metadata.sessions.find(entry.first);
     return session == metadata.sessions.end() || session->second.is_closed();
@@ -38,6 +39,7 @@ void FailureDetector::update_sessions(const ShardMetadata& metadata) {
   for (const auto& [id, session] : metadata.sessions) {
     if (session.is_closed() || sessions_.contains(id)) continue;
     SessionHealth& health = sessions_[id];
+    health.is_inherited = is_first_update;
     health.start_time = running_time_;
     health.last_heartbeat_time = running_time_;
     health.last_poll_time = running_time_;
@@ -54,6 +56,8 @@ void FailureDetector::handle_heartbeat(SessionId session, const proto::Heartbeat
     health->negated_round_trip.add_sample(running_time_,
                                           -std::chrono::microseconds{heartbeat.round_trip_us()});
   }
+  if (!health->is_ready() && !heartbeat.is_loading() && !health->is_inherited)
+    newly_ready_sessions_.push_back(session);
   health->heartbeat = heartbeat;
   health->activity.reset();
   health->last_poll_time = running_time_;
@@ -114,6 +118,8 @@ Duration FailureDetector::check_timeouts(const ShardMetadata& metadata) {
   }
   const Duration progress_timeout = std::max(
       options_.progress_timeout, progress_timeout_step_count * get_step_duration(metadata));
+  fail_replaced_sessions(metadata);
+  if (!majority_attach_time_ && has_attached_majority()) majority_attach_time_ = running_time_;
   // All nodes may still be in the calls in which they have timed out.
   if (area_owners.empty()) progress_timeouts_.extend_series(running_time_);
   const bool is_uplink_congested = are_all_sessions_receiving();
@@ -179,6 +185,28 @@ void FailureDetector::check_starvation(const ShardMetadata& metadata,
   }
 }
 
+bool FailureDetector::has_attached_majority() const {
+  int balance = 0;
+  for (const auto& [id, health] : sessions_) {
+    if (health.is_inherited) balance += health.heartbeat ? 1 : -1;
+  }
+  return balance > 0;
+}
+
+// This leader has seen no reset of a process that ended before its term, as in a restart of every
+// process. The session of such a process has failed once a new one with its name is ready.
+void FailureDetector::fail_replaced_sessions(const ShardMetadata& metadata) {
+  for (const SessionId id : std::exchange(newly_ready_sessions_, {})) {
+    const auto successor = metadata.sessions.find(id);
+    if (successor == metadata.sessions.end()) continue;
+    for (auto& [former_id, health] : sessions_) {
+      if (!health.is_inherited || health.heartbeat || health.failure) continue;
+      if (metadata.sessions.at(former_id).node_name() == successor->second.node_name())
+        health.failure = proto::Takeover::REASON_DISCONNECTED;
+    }
+  }
+}
+
 SessionHealth* FailureDetector::find_health(SessionId session) {
   const auto entry = sessions_.find(session);
   return entry == sessions_.end() ? nullptr : &entry->second;
@@ -187,7 +215,14 @@ SessionHealth* FailureDetector::find_health(SessionId session) {
 // The jitter of most other nodes predicts this one's, since they may share a machine or a network.
 Duration FailureDetector::get_heartbeat_timeout(const SessionHealth& health, Duration median_gap,
                                                 int previous_timeout_count) const {
-  if (!health.heartbeat) return options_.attach_timeout;
+  if (!health.heartbeat) {
+    // All nodes learn of a new leader together, so one that lags behind most others has failed.
+    if (majority_attach_time_ && health.is_inherited) {
+      return std::min(options_.attach_timeout,
+                      *majority_attach_time_ - health.start_time + options_.min_failure_timeout);
+    }
+    return options_.attach_timeout;
+  }
   const bool is_measured = running_time_ - health.start_time >= measurement_duration;
   const Duration gap = std::max(
       {health.get_longest_gap(), median_gap, is_measured ? node_heartbeat_interval : initial_gap});

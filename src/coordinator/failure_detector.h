@@ -37,6 +37,7 @@ struct SessionHealth {
   WindowedMaximum negated_round_trip{5s};
   StarvationDetector starvation;
   bool follows_starvation = false;  // Its node lost the previous session because it was starved.
+  bool is_inherited = false;        // From an earlier leader.
 
   [[nodiscard]] bool is_ready() const { return heartbeat && !heartbeat->is_loading(); }
   [[nodiscard]] bool is_draining() const { return heartbeat && heartbeat->is_draining(); }
@@ -76,6 +77,9 @@ class FailureDetector {
   [[nodiscard]] const std::map<SessionId, SessionHealth>& get_sessions() const { return sessions_; }
 
  private:
+  // Returns whether most inherited sessions have sent a heartbeat.
+  [[nodiscard]] bool has_attached_majority() const;
+  void fail_replaced_sessions(const ShardMetadata& metadata);
   [[nodiscard]] SessionHealth* find_health(SessionId session);
   [[nodiscard]] Duration get_heartbeat_timeout(const SessionHealth& health, Duration median_gap,
                                                int previous_timeout_count) const;
@@ -90,6 +94,9 @@ class FailureDetector {
   Instant last_advance_time_;
   Instant running_time_;
   std::map<SessionId, SessionHealth> sessions_;
+  bool has_updated_sessions_ = false;
+  std::optional<Instant> majority_attach_time_;
+  std::vector<SessionId> newly_ready_sessions_;  // Since check_timeouts; none is inherited.
   TimeoutSeries heartbeat_timeouts_{/*retention=*/2s};
   TimeoutSeries progress_timeouts_{/*retention=*/10s};  // Also those of busy_timeout.
   std::optional<std::string> timed_out_node_name_;      // Of the latest of progress_timeouts_.

@@ -60,7 +60,7 @@ std::optional<proto::FromReplica> LogLink::handle_message(ConnectionId connectio
     handle_leader_status(connection, message.leader_status());
   } else if (message.has_presence_request()) {
     proto::ToReplica reply;
-    reply.mutable_presence_reply();
+    reply.mutable_presence_reply()->set_send_time_us(message.presence_request().send_time_us());
     if (is_presence_reported_) environment_.send(connection, reply.SerializeAsString());
   } else if (connection == leader_connection_) {
     if (message.has_feed_update()) join_feed_update(message);

@@ -20,6 +20,9 @@ void ShardLink::update_addresses(const std::vector<std::string>& addresses) {
 }
 
 void ShardLink::check_silence(Instant now, Duration timeout) {
+  // A process that polls rarely has sent few requests, and may have read none of their answers.
+  const Duration interval = now - std::exchange(check_time, now);
+  if (interval > timeout / 4) message_time = std::min(now, message_time + interval - timeout / 4);
   if (link.take_partial_receipt()) message_time = now;
   if (!link.has_leader() || now - message_time < timeout) return;
   spdlog::warn("the leader of shard {} was silent for {} s; reconnecting", to_number(shard),

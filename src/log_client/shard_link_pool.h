@@ -30,6 +30,7 @@ struct ShardLink {
   bool is_permanent = false;
   Instant use_time;
   Instant message_time;  // Of the leader's latest message, or of the first dial.
+  Instant check_time = message_time;
 };
 
 [[nodiscard]] std::vector<std::string> get_replica_addresses(

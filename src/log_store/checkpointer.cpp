@@ -18,6 +18,10 @@ constexpr std::uint64_t spare_rate_factor = 2;
 // A record takes few bytes of the log, but long to replay. So the creation of this many starts a
 // checkpoint within the interval.
 constexpr std::size_t max_added_record_count = 250'000;
+// A step of thousands of objects may take a few bytes, so entries count too. This many take about
+// 2 s to replay at the festival's load.
+constexpr std::uint64_t max_entry_count_per_interval = 32'768;
+constexpr std::uint64_t min_restart_checkpoint_cost = 2U << 20U;
 constexpr int part_object_count = 32;
 
 std::uint64_t count_static_bytes(const Authority& authority) {
@@ -70,10 +74,23 @@ Checkpointer::Checkpointer(Environment& environment, raft::Node& node, const Aut
       directory_(std::move(directory)),
       replica_id_(replica_id),
       schedule_(schedule),
-      next_checkpoint_byte_count_(schedule.first_byte_count) {}
+      next_checkpoint_cost_(schedule.first_byte_count) {}
 
 void Checkpointer::count_applied_entry(const raft::Entry& entry) {
-  applied_byte_count_ += storage::frame_header_byte_count + entry.payload->size();
+  const std::uint64_t byte_count = storage::frame_header_byte_count + entry.payload->size();
+  applied_byte_count_ += byte_count;
+  replay_cost_ += byte_count + schedule_.interval_byte_count / max_entry_count_per_interval;
+}
+
+void Checkpointer::prepare_restart() {
+  if (is_checkpoint_in_progress_ ||
+      replay_cost_ - checkpointed_cost_ <
+          min_restart_checkpoint_cost + count_static_bytes(authority_)) {
+    return;
+  }
+  is_checkpoint_in_progress_ = true;
+  checkpointed_cost_ = replay_cost_;
+  unwritten_checkpoint_ = capture_state({});
 }
 
 void Checkpointer::advance_checkpoint() {
@@ -82,13 +99,13 @@ void Checkpointer::advance_checkpoint() {
           std::min(schedule_.segment_byte_count / 2, spare_interval_byte_count)) {
     start_spare_write();
   }
-  if (!is_checkpoint_in_progress_ && applied_byte_count_ >= next_checkpoint_byte_count_) {
+  if (!is_checkpoint_in_progress_ && replay_cost_ >= next_checkpoint_cost_) {
     // Whole intervals keep this replica's phase, and so its distance from the others' checkpoints.
     const std::uint64_t interval_count =
-        (applied_byte_count_ - next_checkpoint_byte_count_) / schedule_.interval_byte_count + 1;
+        (replay_cost_ - next_checkpoint_cost_) / schedule_.interval_byte_count + 1;
     const std::uint64_t static_interval_count =
         count_static_bytes(authority_) / static_byte_count_per_interval;
-    next_checkpoint_byte_count_ +=
+    next_checkpoint_cost_ +=
         (interval_count + static_interval_count) * schedule_.interval_byte_count;
     is_checkpoint_in_progress_ = true;
     buffer_.emplace();
@@ -104,6 +121,7 @@ void Checkpointer::advance_checkpoint() {
   if (buffer_ && buffer_->copy_slice(authority_.get_store())) {
     unwritten_checkpoint_ = capture_state(buffer_->take_objects());
     buffer_.reset();
+    checkpointed_cost_ = replay_cost_;
   }
   if (unwritten_checkpoint_ &&
       node_.get_status().synced_index >= unwritten_checkpoint_->metadata.index) {

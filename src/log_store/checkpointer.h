@@ -26,6 +26,8 @@ class Checkpointer {
                storage::DataDirectory directory, std::uint64_t replica_id, Schedule schedule);
 
   void count_applied_entry(const raft::Entry& entry);
+  // Starts a checkpoint at the next advance_checkpoint, if that shortens a restart.
+  void prepare_restart();
   // Call both directly after applying an Effects.
   void advance_checkpoint();
   void start_snapshot();
@@ -49,7 +51,9 @@ class Checkpointer {
   std::uint64_t replica_id_;
   Schedule schedule_;
   std::uint64_t applied_byte_count_ = 0;
-  std::uint64_t next_checkpoint_byte_count_;
+  std::uint64_t replay_cost_ = 0;        // applied_byte_count_, plus a constant for each entry.
+  std::uint64_t checkpointed_cost_ = 0;  // replay_cost_ at the latest checkpoint.
+  std::uint64_t next_checkpoint_cost_;
   std::uint64_t spare_start_byte_count_ = 0;  // applied_byte_count_ at the latest spare write.
   std::optional<SnapshotBuffer> buffer_;      // Of the checkpoint that is due.
   std::shared_ptr<CapturedState> unwritten_checkpoint_;  // Waits for the log to be synced up to it.

@@ -124,7 +124,8 @@ class SimulatedHost final : public Environment, public BusyReporter, public Stag
   Duration script_instruction_duration{};
   // The CPU time of each get_time: a stand-in for the cost of the work that is no script.
   Duration clock_read_duration{};
-  Duration send_duration{};  // The CPU time of each send, also by a stage of this host.
+  Duration send_duration{};     // The CPU time of each send, also by a stage of this host.
+  Duration receive_duration{};  // The same for each received message.
   DurationRange background_delay{200us, 2ms};      // Duration of one background job.
   DurationRange network_delay{50us, 500us};        // Added to each message that this host sends.
   DurationRange stage_delay = normal_stage_delay;  // From a stage's event or timer until it runs.
@@ -135,6 +136,7 @@ class SimulatedHost final : public Environment, public BusyReporter, public Stag
   // Below 1, the process is stopped for the remaining time, in random bursts of a 40 ms mean
   // period.
   double cpu_share = 1;
+  int site = 0;  // For SimulatedNetwork::set_round_trip.
 
  private:
   void schedule_run(Instant time);
@@ -180,6 +182,10 @@ class SimulatedNetwork {
   // Blocks both directions of the connections that `source` dials, established ones included.
   void block_dials(const SimulatedHost& source, const SimulatedHost& destination);
   void heal();
+  // Adds half of `round_trip` to each message between hosts of the two sites.
+  void set_round_trip(int first_site, int second_site, Duration round_trip) {
+    round_trips_[std::minmax(first_site, second_site)] = round_trip;
+  }
   // Resets one established connection between servers, chosen at random.
   void reset_random_connection();
 
@@ -231,6 +237,7 @@ class SimulatedNetwork {
   std::map<std::string, SimulatedHost*> hosts_;
   std::set<std::pair<std::string, std::string>> blocked_directions_;
   std::set<std::pair<std::string, std::string>> blocked_dials_;
+  std::map<std::pair<int, int>, Duration> round_trips_;  // By sites, ascending.
   std::map<ConnectionId, Endpoint> endpoints_;
   std::uint64_t connection_count_ = 0;
 };

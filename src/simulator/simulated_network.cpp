@@ -143,6 +143,11 @@ void SimulatedNetwork::transmit(ConnectionId source, Packet packet) {
   const Instant send_time = scheduler_.running_host == nullptr ? endpoint.host->get_local_time()
                                                                : scheduler_.get_thread_time();
   Instant arrival_time = send_time + scheduler_.draw_duration(delay.minimum, delay.maximum);
+  if (const auto round_trip = round_trips_.find(
+          std::minmax(endpoint.host->site, endpoints_.at(get_peer(source)).host->site));
+      round_trip != round_trips_.end()) {
+    arrival_time += round_trip->second / 2;
+  }
   for (const SimulatedHost* host : {endpoint.host, endpoints_.at(get_peer(source)).host}) {
     if (host->loss_fraction > 0 && scheduler_.draw_fraction() < host->loss_fraction) {
       arrival_time += host->retransmission_timeout;
@@ -195,12 +200,14 @@ void SimulatedNetwork::deliver(ConnectionId source, Packet packet) {
     case Packet::Type::accept:
       return post_connect(destination);
     case Packet::Type::data:
-      return post_event(destination,
-                        [this, source, destination, message = std::move(packet.message)](
-                            Process& process, auto&) {
-                          endpoints_.at(source).unread_byte_count -= message.size();
-                          process.handle_message(destination, message);
-                        });
+      return post_event(
+          destination, [this, source, destination, message = std::move(packet.message)](
+                           Process& process, Endpoint& endpoint) {
+            if (const Duration duration = endpoint.host->receive_duration; duration > Duration{})
+              endpoint.reader->consume_cpu(duration);
+            endpoints_.at(source).unread_byte_count -= message.size();
+            process.handle_message(destination, message);
+          });
     case Packet::Type::close:
       return post_disconnect(destination);
   }

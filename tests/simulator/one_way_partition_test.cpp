@@ -75,10 +75,13 @@ class LeaderWithoutNodesTest : public testing::Test {
 };
 
 TEST_F(LeaderWithoutNodesTest, TransfersIfCutOffBeforeRestartedNodesHaveAnArea) {
-  std::vector<SimulatedHost*> hosts = city.nodes;
-  for (const auto& replica : city.replicas) hosts.push_back(replica.host);
-  for (SimulatedHost* host : hosts) host->kill();
-  for (SimulatedHost* host : hosts) host->restart();
+  // A node with a former one's name would get its area at once.
+  for (SimulatedHost* node : std::vector(city.nodes)) {
+    node->kill();
+    city.add_node();
+  }
+  for (const auto& replica : city.replicas) replica.host->kill();
+  for (const auto& replica : city.replicas) replica.host->restart();
   city.wait_until("a new session", [&] {
     return city.find_leader() != nullptr &&
            city.get_authority().get_metadata().last_session > old_session;

@@ -1,5 +1,4 @@
 // Replicas and gateways that lack CPU time or capacity.
-#include <gtest/gtest-spi.h>
 
 #include "tests/simulator/scripted_city.h"
 
@@ -33,21 +32,22 @@ Duration measure_longest_wait(const std::function<void(ScriptedCity&)>& start_ov
   return longest_wait;
 }
 
-// Expected to fail: a known issue of README.md.
-TEST(OverloadTest, KnownDefectInputWaitsForAnOverloadedLeader) {
+TEST(OverloadTest, InputWaitsAtMostFiveSecondsForAnOverloadedLeader) {
   const Duration longest_wait = measure_longest_wait([](ScriptedCity& city) {
     for (const SimulatedCity::Replica& replica : city.replicas)
       replica.host->clock_read_duration = 8ms;
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest_wait, 5s), "longest_wait");
+  EXPECT_LE(longest_wait, 5s);
+  RecordProperty("longest_wait_ms", longest_wait / 1ms);
 }
 
-// Expected to fail: a known issue of README.md.
+// Expected to fail: see docs/known-issues.md.
 TEST(OverloadTest, KnownDefectInputWaitsForOverloadedGateways) {
   const Duration longest_wait = measure_longest_wait([](ScriptedCity& city) {
     for (SimulatedHost* gateway : city.gateways) gateway->clock_read_duration = 8ms;
   });
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest_wait, 5s), "longest_wait");
+  RecordProperty("longest_wait_ms", longest_wait / 1ms);
 }
 
 class EndObserver final : public ClientObserver {

@@ -79,9 +79,10 @@ SimulatedHost& SimulatedCity::add_node() {
   return *nodes.emplace_back(&host);
 }
 
-SimulatedCity::Player& SimulatedCity::add_player(ObjectId character) {
+SimulatedCity::Player& SimulatedCity::add_player(ObjectId character, bool is_privileged) {
   SimulatedHost& host = cluster.add_host(get_account_name(character), Role::player);
-  host.start([character, options = make_client_options(character)](Environment& environment) {
+  host.start([character,
+              options = make_client_options(character, is_privileged)](Environment& environment) {
     return std::make_unique<SimulatedPlayer>(environment, character, options);
   });
   if (options_.are_views_audited) {

@@ -51,8 +51,8 @@ class SimulatedCity {
   // Starts a replica with an empty disk, which joins the shard.
   Replica& add_replica(ShardId shard);
   SimulatedHost& add_node();
-  // Starts the login of a character of WorldBuilder, with a privileged token.
-  Player& add_player(ObjectId character);
+  // Starts the login of a character of WorldBuilder.
+  Player& add_player(ObjectId character, bool is_privileged = true);
   // Returns every gateway's address, and a token.
   [[nodiscard]] ClientOptions make_client_options(ObjectId character, bool is_privileged = true,
                                                   bool is_service = false) const;

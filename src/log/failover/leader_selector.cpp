@@ -9,12 +9,11 @@
 namespace nimbara {
 namespace {
 
-constexpr Duration comparison_interval = 100ms;
-constexpr Duration report_timeout = 500ms;
-// How long probes repeat a transfer, and the least time for which the status shows it.
-constexpr Duration announcement_duration = 3s;
-// If a voter became starved together with the leader, its tail still averages earlier samples.
-constexpr Duration full_tail_duration = 2s;
+using shard::log_timing;
+
+// Smaller differences occur inside one site.
+constexpr Duration min_excess_distance = 10ms;
+constexpr Duration starved_leader_delay = 1s;  // Such a leader polls too rarely for a rating.
 constexpr Duration max_early_successor_lateness = max_successor_lateness / 4;
 constexpr std::size_t min_voter_count = 3;  // The followers need a link to each other.
 constexpr int smoothed_comparison_count = 50;
@@ -24,12 +23,14 @@ constexpr int deviation_factor = 3;
 
 LeaderSelector::LeaderSelector(Environment& environment, raft::Node& node, std::string address,
                                LinkProber::SendProbe send_probe,
-                               std::function<Duration()> get_stage_lateness)
+                               std::function<Duration()> get_stage_lateness,
+                               std::function<Duration(Instant)> measure_distance)
     : environment_(environment),
       node_(node),
       address_(std::move(address)),
       prober_(environment, std::move(send_probe)),
-      get_stage_lateness_(std::move(get_stage_lateness)) {}
+      get_stage_lateness_(std::move(get_stage_lateness)),
+      measure_distance_(std::move(measure_distance)) {}
 
 void LeaderSelector::handle_probe(const std::string& address, const proto::LinkProbe& probe) {
   const auto voter = voters_.find(address);
@@ -41,13 +42,14 @@ void LeaderSelector::handle_probe(const std::string& address, const proto::LinkP
   if (Term{probe.transfer().term()} > transfer_term_) adopt_transfer(probe.transfer(), now);
 }
 
-void LeaderSelector::handle_cpu_wait(const std::string& address, Duration cpu_wait) {
+void LeaderSelector::handle_cpu_wait(const std::string& address, Duration cpu_wait, Instant now) {
   const auto voter = voters_.find(address);
   if (voter == voters_.end()) return;
-  const Instant now = environment_.get_time();
   if (!voter->second.starvation.has_recent_wait(now)) voter->second.first_wait_time = now;
   voter->second.starvation.record_cpu_wait(now, cpu_wait);
-  if (address != node_.get_leader_address() || !voter->second.starvation.is_starved(now) ||
+  if (address != node_.get_leader_address() || !voter->second.starvation.is_starved(now)) return;
+  rotation_.record_slow_leader(node_.get_status().term, starved_leader_delay, now);
+  if (rotation_.is_replacement_futile(starved_leader_delay) ||
       !has_unstarved_candidate(now, now - voter->second.first_wait_time)) {
     return;
   }
@@ -65,11 +67,12 @@ Instant LeaderSelector::poll(LogIndex applied_index) {
   const Instant deadline = prober_.poll(report_);
   const Instant now = environment_.get_time();
   if (now < comparison_time_) return deadline;
-  comparison_time_ = now + comparison_interval;
+  comparison_time_ = now + log_timing.comparison_interval;
   const raft::Status status = node_.get_status();
   update_voters();
   if (voters_.empty()) return deadline;
   update_report(status, applied_index, now);
+  compare_distances(now);
   const std::vector<Rating> ratings = rank_voters(now);
   compare_voters(ratings, now);
   if (status.can_propose && voters_.at(address_).detector.should_move_work() &&
@@ -115,6 +118,7 @@ void LeaderSelector::update_report(const raft::Status& status, LogIndex applied_
                            status.synced_index >= earlier_status.last_index &&
                            applied_index >= earlier_status.commit_index);
   report_.set_lateness_us(to_microseconds(std::max(prober_.get_lateness(), get_stage_lateness_())));
+  report_.set_peer_distance_us(to_microseconds(measure_distance_(now)));
   report_.clear_quorum_delay_us();
   if (const std::optional<Duration> delay = prober_.get_quorum_delay()) {
     report_.set_quorum_delay_us(to_microseconds(*delay));
@@ -125,12 +129,34 @@ void LeaderSelector::update_report(const raft::Status& status, LogIndex applied_
   self.report_time = now;
 }
 
+// A voter without a distance has no gateway and no node, so it is not near them.
+void LeaderSelector::compare_distances(Instant now) {
+  Duration min_distance = Duration::max();
+  Duration max_distance{};
+  for (const auto& [address, voter] : voters_) {
+    const Duration distance = 1us * voter.report.peer_distance_us();
+    if (distance == Duration{} || now - voter.report_time > log_timing.voter_report_timeout)
+      continue;
+    min_distance = std::min(min_distance, distance);
+    max_distance = std::max(max_distance, distance);
+  }
+  for (auto& [address, voter] : voters_) {
+    const Duration distance = 1us * voter.report.peer_distance_us();
+    const Duration excess = (distance == Duration{} ? max_distance : distance) - min_distance;
+    if (excess < min_excess_distance) voter.near_time = now;
+    voter.excess_distance = now - voter.near_time < log_timing.distance_onset ? Duration{} : excess;
+  }
+}
+
 std::vector<LeaderSelector::Rating> LeaderSelector::rank_voters(Instant now) const {
   std::vector<Rating> ratings;
   for (const auto& [address, voter] : voters_) {
-    if (!voter.report.has_quorum_delay_us() || now - voter.report_time > report_timeout) continue;
-    ratings.push_back(
-        {1us * voter.report.quorum_delay_us() + 1us * voter.report.lateness_us(), address});
+    if (!voter.report.has_quorum_delay_us() ||
+        now - voter.report_time > log_timing.voter_report_timeout)
+      continue;
+    ratings.push_back({1us * voter.report.quorum_delay_us() + 1us * voter.report.lateness_us() +
+                           voter.excess_distance,
+                       address});
   }
   std::ranges::sort(ratings);
   return ratings;
@@ -139,14 +165,14 @@ std::vector<LeaderSelector::Rating> LeaderSelector::rank_voters(Instant now) con
 // A voter without a rating has too few samples of its lateness. The tail of a starved voter dips
 // below the limit by chance, so it must have stayed there.
 bool LeaderSelector::has_unstarved_candidate(Instant now, Duration starvation_duration) const {
-  const Duration max_lateness = starvation_duration < full_tail_duration
+  const Duration max_lateness = starvation_duration < log_timing.full_tail_duration
                                     ? max_early_successor_lateness
                                     : max_successor_lateness;
   return std::ranges::any_of(rank_voters(now), [&](const Rating& rating) {
     const Voter& voter = voters_.at(rating.address);
     return voter.report.is_candidate() && !voter.starvation.has_recent_wait(now) &&
            1us * voter.report.lateness_us() <= max_lateness &&
-           now - voter.late_report_time >= full_tail_duration;
+           now - voter.late_report_time >= log_timing.full_tail_duration;
   });
 }
 
@@ -168,7 +194,13 @@ void LeaderSelector::compare_voters(const std::vector<Rating>& ratings, Instant 
     const auto rating = std::ranges::find(ratings, address, &Rating::address);
     const Duration delay = rating == ratings.end() ? peer_delay : rating->delay;
     voter.detector.compare_delays(now, delay, peer_delay);
-    if (voter.detector.should_move_work()) {
+    const bool is_leader = address == node_.get_leader_address();
+    if (is_leader && voter.detector.is_slow())
+      rotation_.record_slow_leader(compared_status_.term, delay, now);
+    // A follower at another site than the nodes is no slow machine.
+    if (voter.detector.should_move_work() &&
+        (is_leader || voter.excess_distance == Duration{} ||
+         1us * voter.report.lateness_us() > max_successor_lateness)) {
       proto::SlowMachine& machine =
           voter.description ? *voter.description : voter.description.emplace();
       machine.set_role(proto::SlowMachine::ROLE_REPLICA);
@@ -176,7 +208,8 @@ void LeaderSelector::compare_voters(const std::vector<Rating>& ratings, Instant 
       machine.set_delay_us(to_microseconds(delay));
       machine.set_peer_delay_us(to_microseconds(peer_delay));
       machine.set_lateness_us(voter.report.lateness_us());
-    } else if (!voter.detector.is_slow() && now >= voter.min_description_end_time) {
+    } else if ((!voter.detector.is_slow() || voter.excess_distance > Duration{}) &&
+               now >= voter.min_description_end_time) {
       voter.description.reset();
     }
   }
@@ -186,6 +219,7 @@ void LeaderSelector::compare_voters(const std::vector<Rating>& ratings, Instant 
 void LeaderSelector::transfer_leadership(const std::vector<Rating>& ratings, Term term,
                                          Instant now) {
   const proto::SlowMachine& self = *voters_.at(address_).description;
+  if (rotation_.is_replacement_futile(1us * self.delay_us())) return;
   for (const auto& [delay, address] : ratings) {
     if (2 * delay >= ratings.front().delay + 1us * self.delay_us()) return;
     if (!voters_.at(address).report.is_candidate() ||
@@ -198,7 +232,7 @@ void LeaderSelector::transfer_leadership(const std::vector<Rating>& ratings, Ter
     *transfer.mutable_leader() = self;
     transfer.mutable_leader()->set_action("leadership transfer to " + address);
     spdlog::warn("{}", describe_slow_machine(transfer.leader()));
-    announcement_end_time_ = now + announcement_duration;
+    announcement_end_time_ = now + log_timing.transfer_announcement;
     return adopt_transfer(transfer, now);
   }
 }
@@ -208,8 +242,9 @@ void LeaderSelector::adopt_transfer(const proto::SlowLeaderTransfer& transfer, I
   transfer_backoff_.start_hold(now, 1ms * transfer.hold_ms());
   const auto voter = voters_.find(transfer.leader().name());
   if (voter == voters_.end()) return;
+  rotation_.record_slow_leader(transfer_term_, 1us * transfer.leader().delay_us(), now);
   voter->second.description = transfer.leader();
-  voter->second.min_description_end_time = now + announcement_duration;
+  voter->second.min_description_end_time = now + log_timing.transfer_announcement;
 }
 
 }  // namespace nimbara

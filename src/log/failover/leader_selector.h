@@ -5,21 +5,25 @@
 #include "core/slowness_detector.h"
 #include "core/starvation_detector.h"
 #include "log/failover/link_prober.h"
+#include "log/failover/rotation_detector.h"
 #include "raft/raft.h"
 
 namespace nimbara {
 
-// A voter's delay is its round trip to the nearest majority plus its lateness. Every voter compares
-// all of them, so a new leader continues where its predecessor stopped.
+// A voter's delay is its round trip to the nearest majority, plus its lateness, plus how much
+// farther it is from the gateways and nodes than the nearest voter. Every voter compares all of
+// them, so a new leader continues where its predecessor stopped.
 class LeaderSelector {
  public:
   // `get_stage_lateness` returns how long the leader's other threads wait for a CPU.
+  // `measure_distance` is that of DistanceMeter.
   LeaderSelector(Environment& environment, raft::Node& node, std::string address,
-                 LinkProber::SendProbe send_probe, std::function<Duration()> get_stage_lateness);
+                 LinkProber::SendProbe send_probe, std::function<Duration()> get_stage_lateness,
+                 std::function<Duration(Instant)> measure_distance);
 
   void handle_probe(const std::string& address, const proto::LinkProbe& probe);
   // For each busy notice. It starts an election if the leader is too starved to start a transfer.
-  void handle_cpu_wait(const std::string& address, Duration cpu_wait);
+  void handle_cpu_wait(const std::string& address, Duration cpu_wait, Instant now);
   // Call it first in each Process::poll. It may start a leadership transfer.
   [[nodiscard]] Instant poll(LogIndex applied_index);
   // Call it when this replica gives up the leadership for another reason than its speed.
@@ -37,6 +41,8 @@ class LeaderSelector {
     StarvationDetector starvation;
     Instant late_report_time;  // Of the latest report above max_successor_lateness.
     Instant first_wait_time;   // Of the waits that `starvation` still counts.
+    Duration excess_distance{};
+    Instant near_time;  // When no voter was last clearly nearer.
   };
   struct Rating {
     Duration delay{};
@@ -46,6 +52,7 @@ class LeaderSelector {
 
   void update_voters();
   void update_report(const raft::Status& status, LogIndex applied_index, Instant now);
+  void compare_distances(Instant now);
   // Returns the voters with a current delay, fastest first.
   [[nodiscard]] std::vector<Rating> rank_voters(Instant now) const;
   [[nodiscard]] bool has_unstarved_candidate(Instant now, Duration starvation_duration) const;
@@ -58,6 +65,7 @@ class LeaderSelector {
   std::string address_;
   LinkProber prober_;
   std::function<Duration()> get_stage_lateness_;
+  std::function<Duration(Instant)> measure_distance_;
   std::map<std::string, Voter> voters_;  // Empty unless this replica is one of at least three.
   proto::LinkProbe report_;
   Instant comparison_time_;
@@ -70,6 +78,7 @@ class LeaderSelector {
   Backoff transfer_backoff_{2s, 10min, 20s};
   Backoff candidacy_backoff_{1min, 1h, 10min};
   Backoff starvation_backoff_ = make_starvation_backoff();
+  RotationDetector rotation_;
   Term starved_term_{};  // Of the latest leader that this replica has suspected for starvation.
 };
 

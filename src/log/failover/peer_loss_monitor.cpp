@@ -10,7 +10,7 @@ void PeerLossMonitor::start_leadership() {
 }
 
 void PeerLossMonitor::record_contact(Role role) {
-  absence_detector_.restart_timeout(role, environment_.get_time());
+  (role == Role::gateway ? has_gateway_contact_ : has_node_contact_) = true;
   prober_.record_presence(role);
 }
 
@@ -36,6 +36,10 @@ void PeerLossMonitor::evaluate_probe(ShardLinks& links) {
 // The shards that the leader reaches are probed too, since a successor may lack those.
 void PeerLossMonitor::probe_missing_peers(const ShardLinks& links) {
   const Instant now = environment_.get_time();
+  if (std::exchange(has_gateway_contact_, false))
+    absence_detector_.restart_timeout(Role::gateway, now);
+  if (std::exchange(has_node_contact_, false))
+    absence_detector_.restart_timeout(Role::simulation, now);
   if (now < next_reachability_check_time_) return;
   next_reachability_check_time_ = now + log_timing.peer_check_interval;
   const ReachabilityMonitor& monitor = links.get_monitor();

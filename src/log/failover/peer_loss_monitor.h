@@ -35,6 +35,9 @@ class PeerLossMonitor {
   PeerAbsenceDetector absence_detector_;
   SuccessorSelector successor_selector_{environment_};
   std::optional<std::string> successor_;
+  // Since the last poll. The time that the leader spends on other events is no absence.
+  bool has_gateway_contact_ = false;
+  bool has_node_contact_ = false;
   Instant next_reachability_check_time_;
 };
 

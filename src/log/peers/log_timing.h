@@ -40,6 +40,20 @@ struct LogTiming {
   // A leader without gateways or nodes also waits for a distant follower.
   Duration extended_leader_probe_timeout = extended_follower_probe_timeout + 3 * max_round_trip;
 
+  // Voters compare their delays at this interval, by reports up to voter_report_timeout old.
+  Duration comparison_interval = 100ms;
+  Duration voter_report_timeout = 4 * comparison_interval + max_round_trip;
+  // How long probes repeat a transfer, and the least time for which the status shows it.
+  Duration transfer_announcement = 3s;
+  // If a voter became starved together with the leader, its tail still averages earlier samples.
+  Duration full_tail_duration = 2s;
+  // A leader that is slow this soon after a slow predecessor was slow from its start.
+  Duration slow_series_gap = 2 * full_tail_duration + 1s;
+  Duration distance_request_interval = 500ms;
+  // A voter counts as farther from the gateways and nodes than another once that has lasted so
+  // long.
+  Duration distance_onset = 6 * distance_request_interval;
+
   // Returns the violated constraint, or an empty string.
   [[nodiscard]] constexpr std::string_view find_error() const {
     constexpr Duration max_stall = 5s;
@@ -57,6 +71,9 @@ struct LogTiming {
     if (peer_absence_timeout + peer_check_interval + extended_leader_probe_timeout + leader_change >
         max_stall) {
       return "peer_absence_timeout, one probe round and a leader change must fit 5 s";
+    }
+    if (slow_series_gap <= full_tail_duration + leader_change) {
+      return "slow_series_gap must exceed a leader change and full_tail_duration";
     }
     return {};
   }

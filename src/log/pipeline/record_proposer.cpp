@@ -21,20 +21,21 @@ std::optional<std::string_view> find_session_record(std::string_view message) {
 }  // namespace
 
 void RecordProposer::propose(proto::Record record) {
-  queue_record(serialize_with_times(std::move(record)));
+  queue_record(serialize_with_times(std::move(record), environment_.get_time()));
   flush_records();
 }
 
 void RecordProposer::propose_session_record(const proto::SessionRecord& session_record,
                                             std::string_view message,
                                             const ShardMetadata& metadata) {
-  std::string bytes = serialize_with_times({});
+  const Instant now = environment_.get_time();
+  std::string bytes = serialize_with_times({}, now);
   const std::optional<std::string_view> received = find_session_record(message);
   append_bytes_field(proto::Record::kSessionRecordFieldNumber,
                      received ? *received : session_record.SerializeAsString(), bytes);
   queue_record(std::move(bytes));
   const bool may_wait =
-      session_record.has_batch() && collect_batch(session_record.batch().header(), metadata);
+      session_record.has_batch() && collect_batch(session_record.batch().header(), metadata, now);
   // The handoffs that follow a partition's step join the final batches, which wait only briefly.
   const bool follows_step =
       waiting_records_.size() > 1 && collected_step_.is_final && missing_batch_count_ > 0;
@@ -46,30 +47,30 @@ Instant RecordProposer::poll(Instant now) {
   return waiting_records_.empty() ? Instant::max() : collection_deadline_;
 }
 
-bool RecordProposer::collect_batch(const proto::BatchHeader& header,
-                                   const ShardMetadata& metadata) {
+bool RecordProposer::collect_batch(const proto::BatchHeader& header, const ShardMetadata& metadata,
+                                   Instant now) {
   const Step step{Slot{header.slot()}, header.type() == proto::BATCH_STEP};
   if (!step.is_final && header.type() != proto::BATCH_EARLY_STEP) return false;
   const Duration step_duration = coordinator::get_step_duration(metadata);
-  const std::int64_t next_slot = std::chrono::microseconds{get_world_time_us()} / step_duration + 1;
+  const std::int64_t next_slot =
+      std::chrono::microseconds{get_world_time_us(now)} / step_duration + 1;
   if (step > collected_step_ && std::cmp_less_equal(header.slot(), next_slot)) {
     collected_step_ = step;
     missing_batch_count_ = metadata.map.partitions_size();
     const LogTiming timing{.step = step_duration};
     collection_deadline_ =
-        environment_.get_time() +
-        (step.is_final ? timing.batch_collection : timing.early_batch_collection);
+        now + (step.is_final ? timing.batch_collection : timing.early_batch_collection);
   }
   if (step != collected_step_ || missing_batch_count_ == 0) return false;
   return --missing_batch_count_ > 0;
 }
 
-std::string RecordProposer::serialize_with_times(proto::Record record) {
+std::string RecordProposer::serialize_with_times(proto::Record record, Instant now) {
   record.set_is_leader_start(!has_stamped_record_);
   record.set_leader_term(has_stamped_record_ ? 0 : to_number(term_));
   has_stamped_record_ = true;
   record.set_wall_time_us(to_microseconds(environment_.get_wall_time().time_since_epoch()));
-  record.set_world_time_us(get_world_time_us());
+  record.set_world_time_us(get_world_time_us(now));
   return record.SerializeAsString();
 }
 

@@ -26,7 +26,10 @@ class RecordProposer {
   void handle_applied();
 
   [[nodiscard]] std::int64_t get_world_time_us() const {
-    return clock_.get_world_time_us(environment_.get_time());
+    return get_world_time_us(environment_.get_time());
+  }
+  [[nodiscard]] std::int64_t get_world_time_us(Instant now) const {
+    return clock_.get_world_time_us(now);
   }
   [[nodiscard]] std::size_t get_unapplied_byte_count() const { return unapplied_byte_count_; }
   [[nodiscard]] std::size_t get_unapplied_record_count() const {
@@ -42,8 +45,9 @@ class RecordProposer {
   };
 
   // Returns whether the batch may wait for those of other partitions.
-  [[nodiscard]] bool collect_batch(const proto::BatchHeader& header, const ShardMetadata& metadata);
-  [[nodiscard]] std::string serialize_with_times(proto::Record record);
+  [[nodiscard]] bool collect_batch(const proto::BatchHeader& header, const ShardMetadata& metadata,
+                                   Instant now);
+  [[nodiscard]] std::string serialize_with_times(proto::Record record, Instant now);
   void queue_record(std::string bytes);
   void flush_records();
 

@@ -36,11 +36,6 @@ void LeaderService::subscribe_components() {
   subscribers_.subscribe(accounting, proposer_);
   subscribers_.subscribe(accounting, waker_, {Record::kWake});
   subscribers_.subscribe(accounting, growth_);
-  subscribers_.add_handler(accounting, {Record::kSessionRecord},
-                           [this](const Record& record, const ApplyResult& result) {
-                             if (result.verdict == proto::VERDICT_ACCEPTED)
-                               record_step_stages(record);
-                           });
   subscribers_.add_handler(
       before_grants, {Record::kSessionRecord},
       [this](const Record& record, const ApplyResult& /*result*/) {
@@ -54,6 +49,8 @@ void LeaderService::subscribe_components() {
   subscribers_.add_handler(after_grants, {},
                            [this](const Record& record, const ApplyResult& result) {
                              const Instant now = environment_.get_time();
+                             if (result.verdict == proto::VERDICT_ACCEPTED)
+                               record_step_stages(record, now);
                              router_.handle_applied(record, result, now);
                              coordinator_.handle_applied(record, result, now);
                            });
@@ -154,19 +151,20 @@ void LeaderService::handle_heartbeat(const Request& request) {
   const bool lacks_shard = std::ranges::any_of(heartbeat.silent_shards(), [&](std::uint32_t shard) {
     return districts_.get_links().check_responsiveness(ShardId{shard});
   });
-  coordinator_.record_shard_access(session, lacks_shard, environment_.get_time());
+  const Instant now = environment_.get_time();
+  coordinator_.record_shard_access(session, lacks_shard, now);
   proto::FromReplica message;
   message.mutable_heartbeat_reply()->set_send_time_ns(heartbeat.send_time_ns());
   message.mutable_heartbeat_reply()->set_saved_sequence(
       to_number(sessions_.take_unreported_sequence(session)));
-  message.mutable_heartbeat_reply()->set_world_time_us(proposer_.get_world_time_us());
+  message.mutable_heartbeat_reply()->set_world_time_us(proposer_.get_world_time_us(now));
   if (!sessions_.has_unsent_grants(session))
     message.mutable_heartbeat_reply()->set_granted_index(
         to_number(authority_.get_metadata().index));
   peers_.send(connection, message);
 }
 
-void LeaderService::record_step_stages(const proto::Record& record) {
+void LeaderService::record_step_stages(const proto::Record& record, Instant now) {
   const proto::BatchHeader& header = record.session_record().batch().header();
   if (!record.session_record().has_batch() || header.type() != proto::BATCH_STEP) return;
   const double step_s = to_seconds(coordinator::get_step_duration(authority_.get_metadata()));
@@ -177,7 +175,7 @@ void LeaderService::record_step_stages(const proto::Record& record) {
   stage_timers_.record_duration(proto::STAGE_STEP, proposal_time - from_seconds(slot_start_s));
   stage_timers_.record_duration(
       proto::STAGE_COMMIT,
-      std::chrono::microseconds{proposer_.get_world_time_us()} - proposal_time);
+      std::chrono::microseconds{proposer_.get_world_time_us(now)} - proposal_time);
 }
 
 bool LeaderService::admit_proposal(ConnectionId connection) {

@@ -55,7 +55,7 @@ class LeaderService {
 
  private:
   void subscribe_components();
-  void record_step_stages(const proto::Record& record);
+  void record_step_stages(const proto::Record& record, Instant now);
 
   Environment& environment_;
   const Authority& authority_;

@@ -113,7 +113,8 @@ void ReplicaPeers::handle_message(ConnectionId connection, std::string_view byte
     return handle_probe_(state.link.address, probe);
   }
   if (bytes.size() == busy_notice_byte_count) {
-    return handle_busy_notice(state.link, decode_busy_notice(bytes));
+    busy_notices_.emplace_back(state.link, decode_busy_notice(bytes));
+    return;
   }
   peers_.at(state.link).busy_start_time.reset();
   const raft::ReceiveResult result = node_.receive_message(bytes, environment_.get_time());
@@ -166,6 +167,11 @@ void ReplicaPeers::send_bytes(const Link& link, std::string bytes) {
 
 Instant ReplicaPeers::poll() {
   const Instant now = environment_.get_time();
+  for (const auto& [link, cpu_wait] : std::exchange(busy_notices_, {})) {
+    const auto peer = peers_.find(link);
+    if (peer != peers_.end() && !peer->second.connections.empty())
+      handle_busy_notice(link, cpu_wait, now);
+  }
   schedule_busy_notices(now);
   if (now < next_poll_time_) return next_poll_time_;
   next_poll_time_ = now + redial_interval;
@@ -338,12 +344,11 @@ void ReplicaPeers::schedule_busy_notices(Instant now) {
                                         .interval = log_timing.busy_notice_interval});
 }
 
-void ReplicaPeers::handle_busy_notice(const Link& link, Duration cpu_wait) {
-  const Instant now = environment_.get_time();
+void ReplicaPeers::handle_busy_notice(const Link& link, Duration cpu_wait, Instant now) {
   std::optional<Instant>& start_time = peers_.at(link).busy_start_time;
   if (!start_time) start_time = now;
   if (now - *start_time < log_timing.busy_timeout) node_.handle_busy_notice(link.address, now);
-  handle_cpu_wait_(link.address, cpu_wait);
+  handle_cpu_wait_(link.address, cpu_wait, now);
 }
 
 // On a slow link, one message may take longer than any timeout.

@@ -22,7 +22,8 @@ namespace nimbara {
 class ReplicaPeers {
  public:
   using HandleProbe = std::function<void(const std::string& address, const proto::LinkProbe&)>;
-  using HandleCpuWait = std::function<void(const std::string& address, Duration cpu_wait)>;
+  using HandleCpuWait =
+      std::function<void(const std::string& address, Duration cpu_wait, Instant now)>;
 
   // If `cluster_id` is 0, `store_cluster_id` gets the adopted one before `node` gets any message.
   ReplicaPeers(Environment& environment, raft::Node& node, std::string address,
@@ -31,6 +32,10 @@ class ReplicaPeers {
                HandleCpuWait handle_cpu_wait);
 
   [[nodiscard]] bool owns_connection(ConnectionId connection) const;
+  [[nodiscard]] bool has_connections() const {
+    return std::ranges::any_of(peers_,
+                               [](const auto& entry) { return !entry.second.connections.empty(); });
+  }
   // For a connection that it owns, or whose peer is a replica.
   void handle_connect(ConnectionId connection, const PeerIdentity& peer);
   // Gives up an accepted connection whose first message, `bytes`, is a PeerHello, and returns its
@@ -81,7 +86,7 @@ class ReplicaPeers {
   void handle_address_owner(const std::string& address, std::uint64_t incarnation);
   void complete_handshake(ConnectionId connection);
   void schedule_busy_notices(Instant now);
-  void handle_busy_notice(const Link& link, Duration cpu_wait);
+  void handle_busy_notice(const Link& link, Duration cpu_wait, Instant now);
   void check_partial_messages(Instant now);
   void send_bytes(const Link& link, std::string bytes);
   void dial_peer(const Link& link);
@@ -99,7 +104,8 @@ class ReplicaPeers {
   HandleCpuWait handle_cpu_wait_;
   std::map<ConnectionId, Connection> connections_;
   std::map<Link, Peer> peers_;
-  std::set<std::string> empty_seed_addresses_;  // They have answered without a cluster.
+  std::set<std::string> empty_seed_addresses_;           // They have answered without a cluster.
+  std::vector<std::pair<Link, Duration>> busy_notices_;  // Since the last poll, with their waits.
   Instant next_poll_time_;
   BusyReporter* busy_reporter_ = dynamic_cast<BusyReporter*>(&environment_);
   Instant busy_schedule_time_;  // Of the latest schedule_busy_report.

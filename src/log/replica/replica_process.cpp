@@ -84,9 +84,11 @@ class ReplicaProcess::Implementation final : public RecordLog {
             },
             std::bind_front(&LeaderSelector::handle_probe, &selector_),
             std::bind_front(&LeaderSelector::handle_cpu_wait, &selector_)),
-        selector_(environment, node_, options_.address,
-                  std::bind_front(&ReplicaPeers::send_probe, &peers_),
-                  [this] { return service_.get_stage_lateness(); }),
+        selector_(
+            environment, node_, options_.address,
+            std::bind_front(&ReplicaPeers::send_probe, &peers_),
+            [this] { return service_.get_stage_lateness(); },
+            [this](Instant now) { return service_.measure_peer_distance(now); }),
         stream_server_(environment, authority_, identity_, directory,
                        options_.raft.retained_byte_count),
         service_(environment, authority_, *this, make_service_options()) {
@@ -255,6 +257,7 @@ class ReplicaProcess::Implementation final : public RecordLog {
     if (shutdown_deadline_) return;
     shutdown_deadline_ = environment_.get_time() + shutdown_timeout;
     selector_.suspend_candidacy();
+    checkpointer_.prepare_restart();
     is_awaiting_successor_ = node_.transfer_leadership();
   }
 
@@ -264,7 +267,8 @@ class ReplicaProcess::Implementation final : public RecordLog {
     if (environment_.get_time() >= *shutdown_deadline_) return true;
     const std::string& leader_address = node_.get_leader_address();
     const bool has_successor = !leader_address.empty() && leader_address != options_.address;
-    return committer_.is_idle() && (has_successor || !is_awaiting_successor_);
+    return committer_.is_idle() && !checkpointer_.is_checkpoint_in_progress() &&
+           (has_successor || !is_awaiting_successor_ || !peers_.has_connections());
   }
 
   Environment& environment_;

@@ -5,6 +5,7 @@
 #include "log/control/event_history.h"
 #include "log/control/replica_health.h"
 #include "log/control/shard_status.h"
+#include "log/failover/distance_meter.h"
 #include "log/failover/peer_loss_monitor.h"
 #include "log/feed/character_trails.h"
 #include "log/peers/message_arena.h"
@@ -156,6 +157,7 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
   }
 
   [[nodiscard]] const shard::StageSupervisor& get_stages() const { return stages_; }
+  [[nodiscard]] shard::DistanceMeter& get_distances() { return distances_; }
 
   std::optional<std::string> take_successor() { return peer_loss_monitor_.take_successor(); }
 
@@ -234,7 +236,9 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
   }
 
   void handle_presence_reply(const Request& request) override {
-    prober_.record_presence(request.role);
+    const proto::PresenceReply& reply = request.message.presence_reply();
+    if (reply.send_time_us() == 0) return prober_.record_presence(request.role);
+    distances_.handle_reply(request.connection, reply, environment_.get_time());
   }
 
   void handle_probe_request(const Request& request) override {
@@ -376,6 +380,7 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
   shard::PeerTable peers_;
   shard::ShardProber prober_{environment_, peers_};
   shard::PeerLossMonitor peer_loss_monitor_{environment_, authority_, log_, prober_};
+  shard::DistanceMeter distances_{peers_};
   shard::LeaderClock clock_;
   shard::EventHistory events_;
   shard::RecentEvents recent_events_;
@@ -435,6 +440,10 @@ std::optional<std::string_view> ShardService::find_stalled_stage() const {
 
 Duration ShardService::get_stage_lateness() const {
   return implementation_->get_stages().get_lateness();
+}
+
+Duration ShardService::measure_peer_distance(Instant now) {
+  return implementation_->get_distances().measure_distance(now);
 }
 
 Instant ShardService::poll() { return implementation_->poll(); }

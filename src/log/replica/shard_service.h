@@ -58,6 +58,8 @@ class ShardService {
   [[nodiscard]] std::optional<std::string_view> find_stalled_stage() const;
   // Returns for how long a leader's stages wait for a CPU, as LatenessMonitor does.
   [[nodiscard]] Duration get_stage_lateness() const;
+  // As DistanceMeter::measure_distance.
+  [[nodiscard]] Duration measure_peer_distance(Instant now);
 
   // Call it in each Process::poll. It may propose and send, so poll the log afterwards.
   [[nodiscard]] Instant poll();

@@ -1,5 +1,4 @@
 // The leadership leaves a slow replica, and only then.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <spdlog/cfg/env.h>
 
@@ -122,8 +121,7 @@ TEST(SlowLeaderTest, BacksOffWhenTheSlownessFollowsTheLeadership) {
   EXPECT_LE(election_count, 6);
 }
 
-// Expected to fail: a known issue of README.md.
-TEST(SlowLeaderTest, KnownDefectLeadershipRotatesWhileEachLeaderWaitsForACpu) {
+TEST(SlowLeaderTest, LeadershipStopsRotatingWhileEachLeaderWaitsForACpu) {
   WarmCluster cluster(1);
   std::uint64_t election_count = 0;
   for (Duration time{}; time < 2min; time += 100ms) {
@@ -131,7 +129,11 @@ TEST(SlowLeaderTest, KnownDefectLeadershipRotatesWhileEachLeaderWaitsForACpu) {
     cluster.get_leader_host().cpu_share = 0.5;
     election_count += cluster.count_elections(100ms);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(election_count, cluster.replicas.size()), "election_count");
+  EXPECT_LT(election_count, cluster.replicas.size());
+
+  // A fault that the role's load does not explain still moves it.
+  cluster.get_leader_host().network_delay = {250ms, 250ms};
+  EXPECT_GE(cluster.count_elections(5s), 1);
 }
 
 TEST(SlowLeaderTest, TwoRunningReplicasDoNotAlternate) {

@@ -1,0 +1,29 @@
+// Measures how far a replica is from the gateways and the nodes, which connect to every replica.
+#pragma once
+
+#include "log/peers/peer_table.h"
+
+namespace nimbara::shard {
+
+class DistanceMeter {
+ public:
+  explicit DistanceMeter(PeerTable& peers) : peers_(peers) {}
+
+  void handle_reply(ConnectionId connection, const proto::PresenceReply& reply, Instant now);
+  // Sends the due requests. Returns the sum of the mean round trips to the gateways and to the
+  // nodes, since an input and its result make one of each. A role without a reply counts as 0.
+  [[nodiscard]] Duration measure_distance(Instant now);
+
+ private:
+  struct Samples {
+    Duration min_round_trip = Duration::max();  // Queueing is no distance.
+    int request_count = 0;
+  };
+
+  PeerTable& peers_;
+  std::map<ConnectionId, Samples> samples_;
+  Instant request_time_;
+  Duration distance_{};
+};
+
+}  // namespace nimbara::shard

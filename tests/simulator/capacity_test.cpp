@@ -1,0 +1,116 @@
+// Each role in turn is offered twice its capacity.
+#include "tests/simulator/open_loop_load.h"
+#include "tests/unit/script/test_content.h"
+
+namespace nimbara {
+namespace {
+
+constexpr Duration action_interval = 107ms;
+
+class CapacityTest : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  CapacityTest() {
+    for (const ObjectId character : characters_)
+      city_.add_player(character, /*is_privileged=*/false);
+    city_.cluster.run_for(6s);
+    load_.emplace(city_, script::make_script_action("work"));
+  }
+
+  proto::CreateWorld make_world() {
+    WorldBuilder builder = make_uniform_world();
+    for (ObjectId& id : characters_) id = builder.add_character(make_pose(50, 50), 0);
+    for (const double position_m : {100, 400})
+      builder.add_wandering_npc(make_pose(position_m, position_m), 1'000);
+    proto::CreateWorld world = builder.get_world();
+    world.mutable_definition()->set_content(
+        script::make_content("nimbara.define_action('work', function(actor)"
+                             " for _ = 1, 2000 do end nimbara.mint_money(actor, 1) end)")
+            .SerializeAsString());
+    return world;
+  }
+
+  [[nodiscard]] double get_clock_rate() const {
+    return city_.players[0].get_process().get_client().get_clock_rate();
+  }
+
+  // Raises `cost` of all `hosts` until the busiest would need two CPUs for the healthy run's work.
+  // Returns the report of the overload, and sets overloaded_clock_rate_.
+  OpenLoopLoad::Report run_overload(const std::vector<SimulatedHost*>& hosts,
+                                    Duration SimulatedHost::*cost) {
+    constexpr Duration unit_cost = 100ns;
+    constexpr Duration calibration_duration = 4s;
+    const auto measure_cpu_time = [&](Duration value) {
+      std::vector<Duration> start_times;
+      for (SimulatedHost* host : hosts) {
+        host->*cost = value;
+        start_times.push_back(host->get_cpu_time());
+      }
+      load_->run_load(calibration_duration, action_interval);
+      Duration max_time{};
+      for (std::size_t index = 0; index < hosts.size(); ++index)
+        max_time = std::max(max_time, hosts[index]->get_cpu_time() - start_times[index]);
+      return max_time;
+    };
+    const Duration base_time = measure_cpu_time({});
+    Duration value = unit_cost;
+    double utilization = 0;
+    while (utilization < 0.05) {
+      value *= 4;
+      utilization =
+          to_seconds(measure_cpu_time(value) - base_time) / to_seconds(calibration_duration);
+    }
+    const Term term = city_.find_leader()->find_process()->get_raft_status().term;
+    const SessionId last_session = city_.get_authority().get_metadata().last_session;
+
+    for (SimulatedHost* host : hosts)
+      host->*cost = from_seconds(to_seconds(value) * 2 / utilization);
+    OpenLoopLoad::Report report = load_->run_load(30s, action_interval);
+    overloaded_clock_rate_ = get_clock_rate();
+    RecordProperty("longest_wait_ms", static_cast<int>(report.longest_wait_s * 1'000));
+    RecordProperty("clock_rate_percent", static_cast<int>(overloaded_clock_rate_ * 100));
+    EXPECT_LE(report.longest_wait_s, 5);
+    EXPECT_GE(overloaded_clock_rate_, 0.1);
+
+    for (SimulatedHost* host : hosts) host->*cost = {};
+    EXPECT_LE(load_->run_load(5s, action_interval).longest_wait_s, 5);
+    EXPECT_EQ(get_clock_rate(), 1);
+    const OpenLoopLoad::Report recovered = load_->run_load(2s, action_interval);
+    EXPECT_LT(recovered.longest_wait_s, 0.1);
+    EXPECT_THAT(recovered.result_counts, testing::ElementsAre(testing::Key(proto::RESULT_OK)));
+    EXPECT_EQ(city_.find_leader()->find_process()->get_raft_status().term, term);
+    EXPECT_EQ(city_.get_authority().get_metadata().last_session, last_session);
+    city_.expect_no_violations();
+    return report;
+  }
+
+  std::array<ObjectId, 20> characters_{};
+  ScriptedCity city_{GetParam(), make_world(), {}};
+  std::optional<OpenLoopLoad> load_;
+  double overloaded_clock_rate_ = 0;
+};
+
+TEST_P(CapacityTest, OverloadedLogSlowsTheClock) {
+  std::vector<SimulatedHost*> hosts;
+  for (const SimulatedCity::Replica& replica : city_.replicas) hosts.push_back(replica.host);
+  const auto report = run_overload(hosts, &SimulatedHost::receive_duration);
+  EXPECT_THAT(report.result_counts, testing::ElementsAre(testing::Key(proto::RESULT_OK)));
+  EXPECT_LT(overloaded_clock_rate_, 0.9);
+}
+
+TEST_P(CapacityTest, GatewaysWithCostlyFramesServeEveryAction) {
+  const auto report = run_overload(city_.gateways, &SimulatedHost::send_duration);
+  EXPECT_THAT(report.result_counts, testing::ElementsAre(testing::Key(proto::RESULT_OK)));
+}
+
+TEST_P(CapacityTest, OverloadedNodeRefusesTheExcessActions) {
+  auto counts =
+      run_overload(city_.nodes, &SimulatedHost::script_instruction_duration).result_counts;
+  EXPECT_GT(counts[proto::RESULT_RATE_LIMITED], 0);
+  EXPECT_GT(counts[proto::RESULT_OK], counts[proto::RESULT_RATE_LIMITED] * 0.9);
+  EXPECT_EQ(counts.size(), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CapacityTest, testing::Values(1, 2, 3));
+
+}  // namespace
+}  // namespace nimbara
