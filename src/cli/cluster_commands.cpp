@@ -288,9 +288,10 @@ void run_up(const UpArguments& arguments) {
   cluster.emplace(arguments.directory,
                   LocalClusterOptions{.is_archiving = arguments.is_archiving,
                                       .runs_console = !arguments.omits_console,
+                                      .advertises_gateways = true,
                                       .get_process_options = get_process_options});
   serve_until_signal(*cluster, arguments.bot_count, signals);
-  cluster->stop_all();
+  cluster->stop_for_restart();
   print_line("Stopped. The world is saved in " + arguments.directory.string());
 }
 

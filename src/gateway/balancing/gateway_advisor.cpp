@@ -100,7 +100,13 @@ std::vector<std::string> GatewayAdvisor::rank_gateways(ObjectId character,
   if (entry == district_areas_.end()) return {};
   const std::vector<Area>& areas = entry->second;
   // All gateways of an undivided city suit every character, so a redirect would only delay a login.
-  if (!links_.has_districts() && areas.back().start == 0 && areas.front().start == 0) return {};
+  // Its clients only learn of gateways on other hosts, for their standbys.
+  const bool is_undivided =
+      !links_.has_districts() && areas.back().start == 0 && areas.front().start == 0;
+  const auto is_local = [&](const Area& area) {
+    return get_host(area.address) == get_host(address_);
+  };
+  if (is_undivided && std::ranges::all_of(areas, is_local)) return {};
   // The first area also has the keys below its start.
   const auto owner =
       std::ranges::upper_bound(areas.begin() + 1, areas.end(),
@@ -118,6 +124,10 @@ std::vector<std::string> GatewayAdvisor::rank_gateways(ObjectId character,
   std::vector<std::string_view> addresses;
   addresses.reserve(ranks.size());
   for (const auto& [distance, affinity, area] : ranks) addresses.push_back(area->address);
+  if (is_undivided) {
+    std::erase(addresses, address_);
+    addresses.insert(addresses.begin(), address_);
+  }
   const auto remote = std::ranges::find_if(addresses, [&](std::string_view address) {
     return get_host(address) != get_host(addresses.front());
   });

@@ -139,7 +139,8 @@ std::vector<std::string> LocalCluster::make_arguments(ProcessId id) const {
   } else {
     append({"gateway", "--listen", get_gateway_listen_address(deployment_, id.index)});
     const bool has_areas = deployment_.shard_count > 1 || deployment_.gateway_addresses.size() > 2;
-    if (has_areas && !net::is_wildcard(net::parse_address(get_address(id)))) {
+    if ((has_areas || options_.advertises_gateways) &&
+        !net::is_wildcard(net::parse_address(get_address(id)))) {
       append({"--advertise", get_address(id)});
     }
   }
@@ -241,6 +242,17 @@ void LocalCluster::stop_all(Duration timeout_per_role) {
   stop_role(Role::simulation, 0s);  // They have no durable state, and would wait for a successor.
   stop_role(console_process.role, timeout_per_role);
   stop_role(Role::replica, timeout_per_role);
+}
+
+void LocalCluster::stop_for_restart(Duration timeout) {
+  for (const ProcessId id : get_process_ids(console_process.role))
+    signal_expecting_exit(id, SIGTERM);
+  stop_role(Role::replica, timeout);
+  stop_role(Role::gateway, 0s);
+  stop_role(Role::simulation, 0s);
+  for (const ProcessId id : get_process_ids(console_process.role)) {
+    if (!wait_for_exit(id, timeout)) kill_process(id);
+  }
 }
 
 }  // namespace nimbara

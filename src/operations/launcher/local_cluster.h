@@ -31,6 +31,7 @@ struct LocalClusterOptions {
   std::filesystem::path executable;  // The nimbara binary; empty means the running executable.
   bool is_archiving = false;         // To ClusterDirectory::get_archive_directory.
   bool runs_console = false;         // As console_process.
+  bool advertises_gateways = false;  // Also the two gateways of one shard, which need no areas.
   // Called at each start of a process; may be empty.
   std::function<ProcessOptions(ProcessId)> get_process_options;
 };
@@ -78,6 +79,9 @@ class LocalCluster {
   // Stops gateways, kills simulation nodes, then stops replicas. A stop is SIGTERM, and SIGKILL
   // after `timeout_per_role`.
   void stop_all(Duration timeout_per_role = 1500ms);
+  // Players are served while the replicas write their checkpoints. Gateways and nodes are killed
+  // afterwards, since they have no durable state and no successor.
+  void stop_for_restart(Duration timeout = 1500ms);
 
  private:
   struct Child {
