@@ -1,5 +1,7 @@
 // Replicas and gateways that lack CPU time or capacity.
 
+#include <gtest/gtest-spi.h>
+
 #include "tests/simulator/scripted_city.h"
 
 namespace nimbara {
