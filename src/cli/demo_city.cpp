@@ -4,6 +4,7 @@
 #include <array>
 #include <random>
 
+#include "cli/demo_park.h"
 #include "cli/demo_plaza.h"
 #include "game/transaction/objects.h"
 #include "protocol/codec/conversions.h"
@@ -40,6 +41,8 @@ bool overlaps_zone(const bench::Scenario& scenario, const std::string& name, ben
   return std::hypot(point.x - zone.center_m.x, point.y - zone.center_m.y) <= zone.radius_m;
 }
 
+bool is_in_park(Vector3 position) { return from_proto(to_rectangle(park_area)).contains(position); }
+
 // Small buildings around a courtyard, with alleys between them.
 void add_lots(bench::Point center, std::mt19937_64& generator, proto::WorldDefinition& definition) {
   const double half_width_m = block_width_m / 2 - min_setback_m;
@@ -69,8 +72,10 @@ void add_blocks(const bench::Scenario& scenario, std::mt19937_64& generator,
   for (int index = 0; index < column_count * row_count; ++index) {
     const auto [row, column] = std::div(index, column_count);
     const bench::Point center{(column + 0.5) * block_width_m, (row + 0.5) * block_width_m};
-    if (overlaps_zone(scenario, "plaza", center) || overlaps_zone(scenario, "harbor", center))
+    if (overlaps_zone(scenario, "plaza", center) || overlaps_zone(scenario, "harbor", center) ||
+        is_in_park(make_pose(center.x, center.y).position)) {
       continue;
+    }
     if (overlaps_zone(scenario, "old_town", center)) {
       add_lots(center, generator, definition);
     } else if (!std::bernoulli_distribution(park_probability)(generator)) {
@@ -119,9 +124,12 @@ void assign_name(proto::Object& object) {
   object.mutable_data()->set_public_state(state.SerializeAsString());
 }
 
-// Moves a position that is inside a building to the outside of the nearest wall.
+// Moves a position that is inside a building to the outside of the nearest wall, and one in the
+// park, where the level may cover it, to the sidewalk in the north.
 void move_outdoors(const proto::WorldDefinition& definition, proto::Pose& pose) {
   const Vector3 position = from_proto(pose.position());
+  if (is_in_park(position))
+    return pose.mutable_position()->set_y(to_quanta(park_area.max_y) + wall_clearance);
   for (const proto::Building& building : definition.buildings()) {
     const Rectangle footprint = from_proto(building.footprint());
     if (!footprint.contains(position)) continue;
@@ -153,6 +161,7 @@ proto::CreateWorld generate_demo_city(std::uint64_t seed) {
     }
   }
   furnish_plaza(world);
+  add_park(world);
   return world;
 }
 

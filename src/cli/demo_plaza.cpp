@@ -9,11 +9,11 @@
 namespace nimbara::cli {
 namespace {
 
-constexpr std::uint16_t north = 16'384;
 constexpr std::uint16_t south = 49'152;
 constexpr std::int64_t newcomer_balance = 500;
 constexpr std::int64_t shop_balance = 100'000;
 constexpr std::int64_t stack_size = 10'000;
+constexpr std::uint32_t weapon_range_mm = 40'000;
 constexpr int spawn_point_count = 4;
 constexpr int parked_car_count = 6;
 
@@ -33,32 +33,16 @@ struct Product {
   const char* type_name;
   const char* name;
   std::int64_t price;
+  bool is_in_shop = true;  // Otherwise it is in the garden.
+  std::uint32_t weapon_damage = 0;
 };
-// Ascending by type_name. The shop sells all but the last, which is in the garden.
-constexpr std::array<Product, 4> products{{{"coffee", "Coffee", 3},
-                                           {"pizza", "Pizza", 9},
-                                           {"sunglasses", "Sunglasses", 25},
-                                           {"treasure", "Gold coin", 50}}};
-
-proto::Rectangle to_rectangle(const AreaInMeters& area) {
-  return to_proto(Rectangle{to_quanta(area.min_x), to_quanta(area.min_y), to_quanta(area.max_x),
-                            to_quanta(area.max_y)});
-}
-
-Pose make_pose(double x_m, double y_m, std::uint16_t heading = 0) {
-  return {.position = {to_quanta(x_m), to_quanta(y_m)}, .heading = heading};
-}
-
-ObjectId get_next_id(const proto::CreateWorld& world) {
-  return make_object_id(ShardId{}, SessionId{}, world.objects_size() + 1);
-}
-
-ObjectId add_named_object(proto::CreateWorld& world, proto::Object object, const char* name) {
-  proto::PublicState state = game::get_public_state(object.data());
-  state.set_name(name);
-  object.mutable_data()->set_public_state(state.SerializeAsString());
-  return ObjectId{(*world.add_objects() = std::move(object)).id()};
-}
+// Ascending by type_name.
+constexpr std::array<Product, 5> products{
+    {{"coffee", "Coffee", 3},
+     {"pizza", "Pizza", 9},
+     {"sunglasses", "Sunglasses", 25},
+     {"treasure", "Gold coin", 50, /*is_in_shop=*/false},
+     {"water_gun", "Water gun", 15, true, /*weapon_damage=*/20}}};
 
 void add_product(proto::CreateWorld& world, proto::Content& content, ObjectId holder,
                  const Product& product) {
@@ -69,6 +53,8 @@ void add_product(proto::CreateWorld& world, proto::Content& content, ObjectId ho
   type.mutable_public_state()->set_type_name(product.type_name);
   type.mutable_public_state()->set_name(product.name);
   type.mutable_public_state()->set_price(product.price);
+  type.mutable_public_state()->set_weapon_damage(product.weapon_damage);
+  if (product.weapon_damage > 0) type.mutable_public_state()->set_weapon_range_mm(weapon_range_mm);
   proto::Object item = game::make_item(get_next_id(world), holder, product.price);
   item.mutable_data()->set_quantity(stack_size);
   item.mutable_data()->set_public_state(type.public_state().SerializeAsString());
@@ -82,6 +68,26 @@ void add_zone(proto::Content& content, const char* name, const AreaInMeters& are
 }
 
 }  // namespace
+
+proto::Rectangle to_rectangle(const AreaInMeters& area) {
+  return to_proto(Rectangle{to_quanta(area.min_x), to_quanta(area.min_y), to_quanta(area.max_x),
+                            to_quanta(area.max_y)});
+}
+
+Pose make_pose(double x_m, double y_m, std::uint16_t heading) {
+  return {.position = {to_quanta(x_m), to_quanta(y_m)}, .heading = heading};
+}
+
+ObjectId get_next_id(const proto::CreateWorld& world) {
+  return make_object_id(ShardId{}, SessionId{}, world.objects_size() + 1);
+}
+
+ObjectId add_named_object(proto::CreateWorld& world, proto::Object object, const char* name) {
+  proto::PublicState state = game::get_public_state(object.data());
+  state.set_name(name);
+  object.mutable_data()->set_public_state(state.SerializeAsString());
+  return ObjectId{(*world.add_objects() = std::move(object)).id()};
+}
 
 void add_building(proto::WorldDefinition& definition, const AreaInMeters& area, double height_m) {
   proto::Building& building = *definition.add_buildings();
@@ -113,8 +119,7 @@ void furnish_plaza(proto::CreateWorld& world) {
     const Pose pose = make_pose(834 + 6.5 * index, 1195);
     add_named_object(world, game::make_player_vehicle(get_next_id(world), pose), "Car");
   }
-  add_named_object(world, game::make_door(get_next_id(world), make_pose(841, 1186, north)),
-                   "Garden gate");
+  add_named_object(world, game::make_door(get_next_id(world), make_pose(841, 1186)), "Garden gate");
   const ObjectId chest = add_named_object(
       world, game::make_container(get_next_id(world), make_pose(833, 1185)), "Chest");
   const ObjectId shop = add_named_object(
@@ -124,7 +129,7 @@ void furnish_plaza(proto::CreateWorld& world) {
   proto::Content content;
   content.set_name("Nimbara demo city");
   for (const Product& product : products) {
-    add_product(world, content, &product == &products.back() ? chest : shop, product);
+    add_product(world, content, product.is_in_shop ? shop : chest, product);
   }
   add_zone(content, "harbor", {1409, 209, 1791, 591});
   add_zone(content, "plaza", {809, 1109, 891, 1191});
