@@ -59,14 +59,14 @@ export class ActionSender {
     );
   }
 
-  /** Updates the pending actions and the outage notice. */
-  updateStatus(): void {
+  /** Updates the pending actions and the notice, which is `otherNotice` except in an outage. */
+  updateStatus(otherNotice: string): void {
     this.#updatePendingList();
     const consequence =
       this.#pendingActions.size > 0
         ? "Pending actions will run when it is back; no other is sent."
         : "No action is sent until it is back.";
-    setText("notice", this.#availability.isInOutage ? `The city is not responding. ${consequence}` : "");
+    setText("notice", this.#availability.isInOutage ? `The city is not responding. ${consequence}` : otherNotice);
   }
 
   #updatePendingList(): void {

@@ -1,6 +1,8 @@
 // Names, colors and texts, derived from the objects.
 import type { ActionResult, Details, ObjectId, Value } from "@nimbara/client";
 
+export const OWN_COLOR = "#ffd166";
+
 /** Returns a number in [0, 1) that depends only on the arguments. */
 export function hashNumbers(first: number, second = 0, third = 0): number {
   let hash =

@@ -6,14 +6,14 @@ import { parseArguments } from "./commands.js";
 import { createElement, getElement, type Tone } from "./dom.js";
 import { findNearest } from "./interactions.js";
 import { addShortcutListener } from "./keyboard.js";
-import type { Scene } from "./scene.js";
+import type { Scene } from "./graphics/scene.js";
 
 const MAX_MESSAGE_COUNT = 200;
 const HELP_LINES = [
   "/me TEXT: an emote",
   "/join CHANNEL, /leave CHANNEL, /to CHANNEL TEXT",
   "/ACTION name=value …: an action of the world's scripts. Its target is the object that you have clicked, or the nearest one.",
-  "Shift runs, and the mouse wheel zooms.",
+  "Shift runs, and Space jumps. Dragging turns the camera, and the mouse wheel zooms.",
 ];
 
 function addMessage(tone: Tone, ...children: (Node | string)[]): void {
@@ -48,6 +48,7 @@ export class Chat {
     client.on("event", (event) => this.showEvent(event));
     client.on("eventGap", () => addMessage("muted", "Some messages may be missing."));
     addMessage("muted", "Buy something, then press K and see that you still have it.");
+    if (scene.failure) addMessage("failure", scene.failure);
   }
 
   async #submitLine(line: string): Promise<void> {
@@ -96,6 +97,6 @@ export class Chat {
     label.style.color = getTextColor(speakerName);
     const text = formatValue(fields.text ?? "");
     addMessage("", prefix, label, fields.is_emote ? ` * ${text}` : `: ${text}`);
-    if (!channel) this.#scene.showBubble(actor, fields.is_emote ? `* ${text} *` : text);
+    if (!channel) this.#scene.labels.showBubble(actor, fields.is_emote ? `* ${text} *` : text);
   }
 }

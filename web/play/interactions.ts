@@ -2,10 +2,11 @@
 import { type ActionResult, type Client, getDistance, type Item, type Kind, type WorldObject } from "@nimbara/client";
 import type { ActionSender, PlayerAction } from "./action_sender.js";
 import { formatCash, getName } from "./appearance.js";
-import { findOwnVehicle } from "./controls.js";
-import { createElement, updateChildren } from "./dom.js";
+import { createElement, getElement, updateChildren } from "./dom.js";
 import { addShortcutListener } from "./keyboard.js";
 import type { Offers } from "./offers.js";
+import { type Avatar, findOwnVehicle } from "./physics/avatar.js";
+import { findWeapon } from "./weapons.js";
 
 interface Interaction {
   key: string;
@@ -62,13 +63,15 @@ export function toggleLock({ actions }: Client, actionSender: ActionSender, obje
 
 export class Interactions {
   readonly #client: Client;
+  readonly #avatar: Avatar;
   readonly #actionSender: ActionSender;
   readonly #offers: Offers;
   #interactions: Interaction[] = [];
   #openTrunkId?: bigint;
 
-  constructor(client: Client, actionSender: ActionSender, offers: Offers) {
+  constructor(client: Client, avatar: Avatar, actionSender: ActionSender, offers: Offers) {
     this.#client = client;
+    this.#avatar = avatar;
     this.#actionSender = actionSender;
     this.#offers = offers;
     addShortcutListener((name) => this.#interactions.find(({ key }) => key === name)?.run?.());
@@ -83,6 +86,7 @@ export class Interactions {
 
   updateHints(): void {
     const interactions = (this.#interactions = this.#listInteractions());
+    getElement("scene").style.cursor = findWeapon(this.#client) ? "crosshair" : "";
     updateChildren("hints", JSON.stringify(interactions), () =>
       interactions.map(({ key, label }) =>
         createElement("li", "", createElement("kbd", "", key), label),
@@ -102,14 +106,20 @@ export class Interactions {
     const add = (key: string, label: string, run: () => void) =>
       interactions.push({ key, label, run });
 
+    if (findWeapon(client)) interactions.push({ key: "Q", label: "Shoot" });
     const vehicle = findNearest(client, "player_vehicle");
     if (ownVehicle) {
-      add("F", "Get out", () => runAction({ label: "Get out", send: actions.dismount }));
+      const leaveVehicle = async () => {
+        const result = await actions.dismount();
+        if (result.isOk) this.#avatar.startSidestep();
+        return result;
+      };
+      add("F", "Get out", () => runAction({ label: "Get out", send: leaveVehicle }));
     } else if (self.parent) {
       add("F", "Break free", () => runAction({ label: "Break free", send: actions.release }));
     } else if (vehicle) {
       add("F", `Get in: ${getName(vehicle)}`, () => {
-        client.move({ x: 0, y: 0 }, vehicle.heading); // The vehicle takes its driver's heading.
+        this.#avatar.stopReporting(vehicle.heading); // The vehicle takes its driver's heading.
         runAction(createObjectAction("Get in", vehicle, actions.mount));
       });
       add("R", "Trunk", () => (this.#openTrunkId = this.#openTrunkId === vehicle.id ? undefined : vehicle.id));

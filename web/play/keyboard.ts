@@ -2,7 +2,7 @@
 
 const CONTROL_SELECTOR = "button, a";
 
-function isInControl({ target }: Event): boolean {
+export function isInControl({ target }: Event): boolean {
   return target instanceof Element && target.closest(CONTROL_SELECTOR) !== null;
 }
 

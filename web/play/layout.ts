@@ -1,5 +1,6 @@
 // A world defines no roads, so they are drawn along the straight gaps between its buildings.
 import type { Building, Rectangle, World, Zone } from "@nimbara/client";
+import type { LoadedLevel } from "./level.js";
 
 export interface Road extends Rectangle {
   isVertical: boolean;
@@ -9,12 +10,15 @@ export interface Road extends Rectangle {
 export interface Layout {
   isOutdoors: boolean;
   bounds: Rectangle;
+  floorHeight: number;
+  level?: LoadedLevel;
   buildings: Building[];
   zones: Zone[];
   roads: Road[];
 }
 
 export const SIDEWALK_WIDTH = 3;
+export const APRON_WIDTH = 3; // The pavement around a building.
 const MIN_GAP_WIDTH = 9;
 const MAX_ROAD_WIDTH = 12;
 
@@ -31,7 +35,7 @@ function findGaps(intervals: [number, number][]): [number, number][] {
   return gaps;
 }
 
-export function createLayout(world: World, instance: number): Layout {
+export function createLayout(world: World, instance: number, level?: LoadedLevel): Layout {
   const { bounds } = world;
   const buildings = world.buildings.filter((building) => building.instance === instance);
   const roads = [
@@ -51,6 +55,8 @@ export function createLayout(world: World, instance: number): Layout {
   return {
     isOutdoors: instance === 0,
     bounds,
+    floorHeight: world.levels.get(instance)?.floorHeight ?? 0,
+    level,
     buildings,
     zones: world.zones.filter((zone) => zone.instance === instance),
     roads: instance === 0 ? roads : [],

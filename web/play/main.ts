@@ -6,18 +6,20 @@ import { Chat } from "./chat.js";
 import { Controls } from "./controls.js";
 import { setText, showToast } from "./dom.js";
 import { Failover } from "./failover.js";
+import { Scene } from "./graphics/scene.js";
 import { Interactions } from "./interactions.js";
 import { startFocusHandling } from "./keyboard.js";
 import { requestLauncher } from "./launcher.js";
 import { createLayout } from "./layout.js";
-import { drawMinimap } from "./minimap.js";
+import { LevelLoader } from "./level.js";
+import { drawMinimap, showPosition } from "./minimap.js";
 import { Offers } from "./offers.js";
 import { Panels } from "./panels.js";
+import { Avatar } from "./physics/avatar.js";
 import { startPointerAnchor } from "./pointer_anchor.js";
-import { Scene } from "./scene.js";
+import { startWeaponControls } from "./weapons.js";
 
 const PANEL_INTERVAL_MS = 50;
-const MAX_FRAME_DURATION_S = 0.25;
 
 // Each tab is a player of its own, and keeps it across reloads.
 function getGuestName(): string {
@@ -40,13 +42,15 @@ function showStatus(client: Client): void {
   setText("view-size", `${playerCount} of ${objects.length} are players`);
 }
 
-function runPage(client: Client, loginEvents: readonly GameEvent[]): void {
-  const scene = new Scene(client);
-  const controls = new Controls(client);
+function runPage(client: Client, levelLoader: LevelLoader, loginEvents: readonly GameEvent[]): void {
+  const avatar = new Avatar(client, levelLoader);
+  const scene = new Scene(client, avatar);
+  const controls = new Controls(avatar, () => scene.view.heading);
   const availability = new Availability(client);
   const actionSender = new ActionSender(availability);
   const offers = new Offers(client, actionSender);
-  const interactions = new Interactions(client, actionSender, offers);
+  const interactions = new Interactions(client, avatar, actionSender, offers);
+  startWeaponControls(client, avatar, scene, actionSender);
   startPointerAnchor();
   startFocusHandling();
   const panels = new Panels(client, actionSender);
@@ -60,32 +64,29 @@ function runPage(client: Client, loginEvents: readonly GameEvent[]): void {
   );
   addEventListener("pagehide", () => void client.logout());
 
-  let source = { world: client.world, instance: client.location.instance };
-  let layout = createLayout(source.world, source.instance);
-  let frameTime = performance.now();
+  const getSource = () => [client.world, client.location.instance, levelLoader.level] as const;
+  let source = getSource();
+  let layout = createLayout(...source);
   let panelTime = 0;
   const drawFrame = () => {
     if (!client.isLoggedIn) return;
     requestAnimationFrame(drawFrame);
-    const {
-      world,
-      location: { instance },
-    } = client;
-    if (world !== source.world || instance !== source.instance) {
-      source = { world, instance };
-      layout = createLayout(world, instance);
+    if (getSource().some((value, index) => value !== source[index])) {
+      source = getSource();
+      layout = createLayout(...source);
     }
-    const elapsed = Math.min(MAX_FRAME_DURATION_S, (performance.now() - frameTime) / 1000);
-    controls.sendMove(elapsed);
-    frameTime = performance.now();
-    scene.draw(layout, frameTime, Math.abs(controls.speed), elapsed);
+    const frameTime = performance.now();
+    controls.advanceAvatar(frameTime);
+    scene.drawFrame(layout, frameTime);
+    const pose = avatar.getPose(client.self, frameTime);
+    showPosition(pose, avatar.correctionCount);
     if (frameTime < panelTime) return;
     panelTime = frameTime + PANEL_INTERVAL_MS;
-    actionSender.updateStatus();
+    actionSender.updateStatus(levelLoader.notice);
     offers.updatePanel();
     interactions.updateHints();
     panels.update(interactions.findHolder(), frameTime);
-    drawMinimap(client, layout, failover.partitions);
+    drawMinimap(client, pose, layout, failover.partitions);
     showStatus(client);
   };
   drawFrame();
@@ -99,9 +100,12 @@ try {
   const loginEvents: GameEvent[] = [];
   const unsubscribe = client.on("event", (event) => loginEvents.push(event));
   await client.ready;
+  const levelLoader = new LevelLoader(client);
+  setText("notice", levelLoader.notice);
+  await levelLoader.completion;
   unsubscribe();
   setText("notice", "");
-  runPage(client, loginEvents);
+  runPage(client, levelLoader, loginEvents);
   throw await client.ended;
 } catch (error) {
   setText("notice", `${(error as Error).message}. Reload the page to try again.`);

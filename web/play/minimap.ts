@@ -1,39 +1,74 @@
 // The surroundings, with the borders of the simulation nodes' partitions.
-import type { Client } from "@nimbara/client";
-import { getTextColor } from "./appearance.js";
-import { Camera, overlaps } from "./camera.js";
+import { type Client, getTurn, type Pose } from "@nimbara/client";
+import { Vector3 } from "three";
+import { getTextColor, OWN_COLOR } from "./appearance.js";
+import { createArea, overlaps } from "./area.js";
 import { getContext, getElement, setText } from "./dom.js";
 import type { Partition } from "./failover.js";
 import type { Layout } from "./layout.js";
-import { fillArea, fillEllipse, fillPolygon } from "./shapes.js";
-import { OWN_COLOR } from "./sprites.js";
+import type { LoadedLevel } from "./level.js";
+import { findGround } from "./physics/collider.js";
+import { fillArea, fillCircle, fillPolygon } from "./shapes.js";
 
 const PIXELS_PER_METER = 1.5;
+const MAX_RELIEF_SIDE = 1024; // In pixels.
+const RELIEF_PIXELS_PER_CALL = 2000;
 const DOT_COLORS = new Map([
   ["player_character", "#ffffff"],
   ["player_vehicle", "#58a6ff"],
   ["shop", "#7ee2a8"],
 ]);
 
-export function drawMinimap(client: Client, layout: Layout, partitions: Partition[]): void {
+const reliefs = new WeakMap<LoadedLevel, { image: HTMLCanvasElement; rowCount: number }>();
+
+// Returns the level's heights from the south to the north. Each call adds a few rows.
+function extendRelief(level: LoadedLevel): HTMLCanvasElement {
+  const { area, triangles, maxHeight } = level;
+  const [width, height] = [area.maxX - area.minX, area.maxY - area.minY];
+  const countPixels = (length: number) => Math.min(MAX_RELIEF_SIDE, Math.floor(length) + 1);
+  const relief = reliefs.get(level) ?? {
+    image: Object.assign(document.createElement("canvas"), { width: countPixels(width), height: countPixels(height) }),
+    rowCount: 0,
+  };
+  reliefs.set(level, relief);
+  const { image } = relief;
+  const endRow = Math.min(image.height, relief.rowCount + RELIEF_PIXELS_PER_CALL / image.width);
+  for (; relief.rowCount < endRow; ++relief.rowCount) {
+    const row = new ImageData(image.width, 1);
+    const y = area.minY + ((relief.rowCount + 0.5) * height) / image.height;
+    for (let column = 0; column < image.width; ++column) {
+      const point = new Vector3(area.minX + ((column + 0.5) * width) / image.width, y, maxHeight);
+      const ground = findGround({ triangles, boxes: [], bounds: area, floorHeight: 0 }, point);
+      row.data.set([110, 140, 150, 200 * Math.sqrt(ground.height / Math.max(1, maxHeight))], 4 * column);
+    }
+    getContext(image).putImageData(row, 0, relief.rowCount);
+  }
+  return image;
+}
+
+/** Shows the position in whole meters, with the height unless that is 0. Its tooltip has the details. */
+export function showPosition({ x, y, z, heading }: Pose, correctionCount: number): void {
+  setText("position", (Math.round(z) === 0 ? [x, y] : [x, y, z]).map(Math.round).join(", "));
+  const degrees = (getTurn(0, heading) * 180) / Math.PI;
+  getElement("position").title = `x ${x.toFixed(2)}, y ${y.toFixed(2)}, z ${z.toFixed(2)}, heading ${degrees.toFixed(0)}°, corrections ${correctionCount}`;
+}
+
+export function drawMinimap(client: Client, pose: Pose, layout: Layout, partitions: Partition[]): void {
   const context = getContext(getElement<HTMLCanvasElement>("minimap"));
-  const { x, y, heading } = client.getPose(client.self);
+  const { x, y, heading } = pose;
   const { width, height } = context.canvas;
-  const camera = Object.assign(new Camera(), {
-    x,
-    y,
-    width,
-    height,
-    pixelsPerMeter: PIXELS_PER_METER,
-  });
-  const { area } = camera;
-  camera.applyTransform(context);
+  const area = createArea(pose, width / 2 / PIXELS_PER_METER, height / 2 / PIXELS_PER_METER);
+  context.setTransform(PIXELS_PER_METER, 0, 0, -PIXELS_PER_METER, -area.minX * PIXELS_PER_METER, area.maxY * PIXELS_PER_METER);
   fillArea(context, "#0d1b2a", area);
   fillArea(context, "#1a2530", layout.bounds);
   for (const zone of layout.zones) fillArea(context, "#33363c", zone);
   for (const road of layout.roads) fillArea(context, "#4c566b", road);
   for (const building of layout.buildings) {
     if (overlaps(building, area)) fillArea(context, "#2c3850", building);
+  }
+  if (layout.level) {
+    const { minX, minY, maxX, maxY } = layout.level.area;
+    context.drawImage(extendRelief(layout.level), minX, minY, maxX - minX, maxY - minY);
   }
   context.lineWidth = 1.5;
   for (const partition of partitions) {
@@ -46,16 +81,15 @@ export function drawMinimap(client: Client, layout: Layout, partitions: Partitio
   }
   for (const object of client.objects.values()) {
     const color = DOT_COLORS.get(object.kind);
-    if (color) fillEllipse(context, color, object.x, object.y, 1.3);
+    if (color) fillCircle(context, color, object.x, object.y, 1.3);
   }
   context.translate(x, y);
   context.rotate(heading);
-  fillEllipse(context, "#111725c0", 0, 0, 10);
+  fillCircle(context, "#111725c0", 0, 0, 10);
   fillPolygon(context, OWN_COLOR, [
     { x: 8, y: 0 },
     { x: -5, y: 5.5 },
     { x: -2, y: 0 },
     { x: -5, y: -5.5 },
   ]);
-  setText("position", `${x.toFixed(0)}, ${y.toFixed(0)}`);
 }

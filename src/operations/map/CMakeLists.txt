@@ -2,7 +2,7 @@ nimbara_add_library(map nimbara_http nimbara_launcher nlohmann_json::nlohmann_js
 
 set(play_directory ${CMAKE_SOURCE_DIR}/web/play)
 set(play_bundle ${CMAKE_CURRENT_BINARY_DIR}/play/main.js)
-file(GLOB play_sources CONFIGURE_DEPENDS ${play_directory}/*.ts)
+file(GLOB_RECURSE play_sources CONFIGURE_DEPENDS ${play_directory}/*.ts)
 add_custom_command(
   OUTPUT ${play_bundle}
   COMMAND flock sdk/typescript node_modules/.bin/esbuild web/play/main.ts --bundle --minify

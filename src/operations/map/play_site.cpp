@@ -100,8 +100,10 @@ HttpResponse PlaySite::handle_request(const HttpRequest& request, Instant now) {
     return request.is_post ? kill_node(owner) : describe_ownership(*status, owner);
   }
   HttpResponse response = serve_asset("play", path);
+  // The gateways serve levels over HTTP, and the glTF loader reads their images from blobs.
   response.headers = {{"Content-Security-Policy",
-                       "default-src 'self'; connect-src 'self' ws: wss:; frame-ancestors 'none'"}};
+                       "default-src 'self'; connect-src 'self' ws: wss: http: https: blob:; "
+                       "img-src 'self' blob:; frame-ancestors 'none'"}};
   return response;
 }
 

@@ -5,31 +5,20 @@ import { once } from "node:events";
 import fs from "node:fs";
 import path from "node:path";
 import { test } from "node:test";
-import { EXECUTABLE, LocalCity, waitUntil } from "../typescript/local_city.js";
-import { launchBrowser, PlayerPage } from "./player_page.js";
+import { EXECUTABLE, waitUntil } from "../typescript/local_city.js";
+import { PlayerPage, runInCity } from "./player_page.js";
 
 const MARKUP = '<img src=x onerror="throw 1"> é';
 const SCREENSHOT_PATH = process.env.NIMBARA_SCREENSHOT;
-
-async function runInCity(options, play) {
-  const city = new LocalCity();
-  const browser = await launchBrowser();
-  try {
-    await city.start(options);
-    await play(city, browser);
-  } finally {
-    await browser.close();
-    await city.stop();
-  }
-}
 
 await test("a newcomer plays in the demo city", () => {
   const initOptions = ["--demo", "--simulation-node-count", "3"];
   const upOptions = ["--bots", SCREENSHOT_PATH ? "300" : "100"];
   return runInCity({ initOptions, upOptions }, async (city, browser) => {
     const screenshotOptions = SCREENSHOT_PATH && { viewport: { width: 1440, height: 860 } };
-    const player = await new PlayerPage().open(browser, city, "ada", screenshotOptions);
+    const player = await new PlayerPage().open(browser, city, "ada", screenshotOptions, SCREENSHOT_PATH && "&quality=high");
     await player.waitForText("#balance", "$500");
+    await player.waitForOwnFigure();
 
     await player.walkTo(843, 1186);
     await player.waitForText("#hints", "Open: Garden gate");

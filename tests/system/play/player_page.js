@@ -1,7 +1,7 @@
 // A player of the page, who uses only the keyboard and what the page displays.
 import { execFileSync } from "node:child_process";
 import { chromium } from "playwright-core";
-import { waitUntil } from "../typescript/local_city.js";
+import { LocalCity, waitUntil } from "../typescript/local_city.js";
 
 export const TIMEOUT_MS = 120_000;
 
@@ -10,17 +10,30 @@ export function launchBrowser() {
   return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
 }
 
+export async function runInCity(options, play) {
+  const city = new LocalCity();
+  const browser = await launchBrowser();
+  try {
+    options.prepareFiles?.(city.directory);
+    await city.start(options);
+    await play(city, browser);
+  } finally {
+    await browser.close();
+    await city.stop();
+  }
+}
+
 export class PlayerPage {
   errors = [];
 
-  async open(browser, city, name, pageOptions = { viewport: { width: 960, height: 600 } }) {
+  async open(browser, city, name, pageOptions = { viewport: { width: 960, height: 600 } }, query = "") {
     this.page = await browser.newPage(pageOptions);
     this.page.setDefaultTimeout(TIMEOUT_MS);
     this.page.on("pageerror", (error) => this.errors.push(error.message));
     this.page.on("console", (message) => {
       if (message.text().includes("Content Security Policy")) this.errors.push(message.text());
     });
-    await this.page.goto(city.output.match(/^Play: (.*)$/m)[1] + (name ? `?name=${name}` : ""));
+    await this.page.goto(city.output.match(/^Play: (.*)$/m)[1] + (name ? `?name=${name}${query}` : ""));
     await this.waitForText("#hints", "Walk");
     return this;
   }
@@ -50,6 +63,32 @@ export class PlayerPage {
 
   async readPosition() {
     return (await this.page.textContent("#position")).split(", ").map(Number);
+  }
+
+  async readPose() {
+    const [x, y, z, headingDegrees, correctionCount] = (await this.page.getAttribute("#position", "title")).match(/-?[\d.]+/g).map(Number);
+    return { x, y, z, headingDegrees, correctionCount };
+  }
+
+  // Returns the red, green and blue of each pixel in the scene's central column.
+  readPixelColumn() {
+    return this.page.evaluate(async () => {
+      await new Promise(globalThis.requestAnimationFrame); // The page's own callback precedes this one.
+      const scene = globalThis.document.getElementById("scene");
+      const context = new globalThis.OffscreenCanvas(1, scene.height).getContext("2d");
+      context.drawImage(scene, -Math.floor(scene.width / 2), 0);
+      const { data } = context.getImageData(0, 0, 1, scene.height);
+      return Array.from({ length: scene.height }, (_, row) => [...data.subarray(4 * row, 4 * row + 3)]);
+    });
+  }
+
+  async waitForPixels(description, isMatch) {
+    const minPixelCount = 8;
+    await waitUntil(`the scene shows ${description}`, async () => (await this.readPixelColumn()).filter(isMatch).length >= minPixelCount, TIMEOUT_MS);
+  }
+
+  waitForOwnFigure() {
+    return this.waitForPixels("the own yellow shirt", ([red, green, blue]) => red > 140 && green > 0.78 * red && green < red && blue < 0.5 * red);
   }
 
   async holdKeyUntil(key, predicate) {

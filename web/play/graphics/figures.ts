@@ -1,0 +1,88 @@
+// The displayed state of each object in view.
+import type { Client, Pose, WorldObject } from "@nimbara/client";
+import { MathUtils } from "three";
+import { hashId, hashNumbers, OWN_COLOR, selectElement } from "../appearance.js";
+import { getContext } from "../dom.js";
+import type { Avatar } from "../physics/avatar.js";
+import type { Palette } from "./model_batch.js";
+
+const BRIGHT_COLORS = [0xe5534b, 0xf0883e, 0x2f9e8f, 0x3d7fe0, 0x9b6ddf, 0xe46aa7, 0x4aa84f] as const;
+const MUTED_COLORS = [0x7f8ca3, 0xa3927a, 0x5f7089, 0xc4c7cc, 0x7c9683, 0x9a7c8a] as const;
+const SKIN_COLORS = [0xf2c9a5, 0xd9a273, 0xa86f45, 0x74492b] as const;
+const HAIR_COLORS = [0x2b2118, 0x4a2f1b, 0x15151a, 0xb5803a, 0x8a3c1c, 0xd8d3c8] as const;
+const TROUSER_COLORS = [0x2f4468, 0x30343f, 0x6b5b45, 0x4a6a94] as const;
+const WHITE_CAR_COLOR = 0xe6e9ef;
+const MAX_SWING_ANGLE = 0.8;
+
+export interface Figure {
+  readonly object: WorldObject;
+  palette: Palette;
+  pose: Pose;
+  /** Of the limbs, in radians, as is their amplitude. */
+  stridePhase: number;
+  strideAmplitude: number;
+}
+
+export function isPerson({ kind }: WorldObject): boolean {
+  return kind === "player_character" || kind === "npc_pedestrian";
+}
+
+export function isVehicle({ kind }: WorldObject): boolean {
+  return kind === "player_vehicle" || kind === "npc_vehicle";
+}
+
+// The canvas knows every syntax of CSS.
+function parseColor(color: string): number {
+  const context = getContext(Object.assign(document.createElement("canvas"), { width: 1, height: 1 }));
+  context.fillStyle = color;
+  context.fillRect(0, 0, 1, 1);
+  return new DataView(context.getImageData(0, 0, 1, 1).data.buffer).getUint32(0) >>> 8;
+}
+
+function selectMainColor({ kind, fields: { color } }: WorldObject, isOwn: boolean, seed: number): number {
+  if (typeof color === "string" && CSS.supports("color", color)) return parseColor(color);
+  if (isOwn) return parseColor(OWN_COLOR);
+  if (kind === "npc_vehicle" && seed % 2 === 0) return WHITE_CAR_COLOR;
+  return selectElement<number>(kind === "npc_pedestrian" ? MUTED_COLORS : BRIGHT_COLORS, hashNumbers(seed));
+}
+
+function selectPalette(object: WorldObject, isOwn: boolean): Palette {
+  const seed = hashId(object.id);
+  return [
+    selectMainColor(object, isOwn, seed),
+    selectElement(SKIN_COLORS, hashNumbers(seed, 1)),
+    selectElement(HAIR_COLORS, hashNumbers(seed, 2)),
+    selectElement(TROUSER_COLORS, hashNumbers(seed, 3)),
+  ];
+}
+
+export class Figures {
+  readonly #figures = new Map<WorldObject, Figure>();
+
+  constructor(client: Client) {
+    client.watchObjects((object) => {
+      const palette = selectPalette(object, object === client.self);
+      this.#figures.set(object, { object, palette, pose: client.getPose(object), stridePhase: hashId(object.id), strideAmplitude: 0 });
+      return () => this.#figures.delete(object);
+    });
+    const refreshPalette = (object: WorldObject) => {
+      const figure = this.#figures.get(object);
+      if (figure) figure.palette = selectPalette(object, object === client.self);
+    };
+    client.on("change", refreshPalette);
+    client.on("world", () => client.objects.forEach(refreshPalette));
+  }
+
+  /** `elapsed` is the time since the last call, in s. */
+  animateFigures(avatar: Avatar, now: number, elapsed: number): Figure[] {
+    const figures = [...this.#figures.values()];
+    for (const figure of figures) {
+      const pose = avatar.getPose(figure.object, now);
+      const speed = Math.min(8, Math.hypot(pose.x - figure.pose.x, pose.y - figure.pose.y) / elapsed || 0);
+      figure.pose = pose;
+      figure.stridePhase += (5 + 1.1 * speed) * elapsed;
+      figure.strideAmplitude = MathUtils.damp(figure.strideAmplitude, Math.min(MAX_SWING_ANGLE, 0.33 * Math.sqrt(speed)), 10, elapsed);
+    }
+    return figures;
+  }
+}
