@@ -127,8 +127,9 @@ std::vector<ColoredMesh> make_car_park() {
   ColoredMesh mesh{"CarPark", concrete_color};
   ColoredMesh asphalt{"CarParkAsphalt-nocol", {0.17, 0.18, 0.21}};
   ColoredMesh markings{"CarParkMarkings-nocol", marking_color};
-  std::array<ColoredMesh, storey_count> storeys{
-      {{"Storey1", {0.03, 0.4, 0.38}}, {"Storey2", {0.85, 0.5, 0.05}}, {"Storey3", {0.06, 0.2, 0.6}}}};
+  std::array<ColoredMesh, storey_count> storeys{{{"Storey1", {0.03, 0.4, 0.38}},
+                                                 {"Storey2", {0.85, 0.5, 0.05}},
+                                                 {"Storey3", {0.06, 0.2, 0.6}}}};
   for (int storey = 0; storey < storey_count; ++storey) {
     ColoredMesh& parapets = storeys[storey];
     const double floor = storey * storey_height_m;
