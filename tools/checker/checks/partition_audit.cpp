@@ -1,6 +1,7 @@
 #include "tools/checker/checks/partition_audit.h"
 
 #include <algorithm>
+#include <set>
 
 #include "coordinator/coordinator_options.h"
 
@@ -86,9 +87,17 @@ bool is_crowded(const PopulatedArea& area) {
   return area.players.size() > documented_options.split_player_count;
 }
 
-bool needs_split(const PopulatedArea& area) {
-  return is_crowded(area) && (has_cut(area, &Vector3::x, area.area.min_x, area.area.max_x) ||
-                              has_cut(area, &Vector3::y, area.area.min_y, area.area.max_y));
+// The documented threshold is at least half of the mean number of players per node.
+bool needs_split(const PopulatedArea& area, const std::vector<PopulatedArea>& census) {
+  std::set<std::uint32_t> sessions;
+  std::size_t player_count = 0;
+  for (const PopulatedArea& other : census) {
+    sessions.insert(other.session);
+    player_count += other.players.size();
+  }
+  return is_crowded(area) && 2 * sessions.size() * area.players.size() > player_count &&
+         (has_cut(area, &Vector3::x, area.area.min_x, area.area.max_x) ||
+          has_cut(area, &Vector3::y, area.area.min_y, area.area.max_y));
 }
 
 bool is_sparse_rectangle(const PopulatedArea& first, const PopulatedArea& second) {
@@ -188,7 +197,7 @@ std::vector<ConditionTimes::key_type> list_due_changes(const RunContext& context
   std::vector<ConditionTimes::key_type> changes;
   std::optional<Weights> weights;
   for (const PopulatedArea& area : censuses.back()) {
-    if (needs_split(area)) changes.emplace_back(area.partition, 0);
+    if (needs_split(area, censuses.back())) changes.emplace_back(area.partition, 0);
     if (is_overloaded) continue;  // An overload justifies more partitions.
     for (const PopulatedArea& other : censuses.back()) {
       if (needs_merge(context, censuses, area, other, time, weights)) {
