@@ -56,6 +56,17 @@ void merge_if_allowed(Layout& layout, std::size_t kept_index, std::size_t remove
   if (is_kd_tree(areas)) layout.merge_leaves(kept_index, removed_index);
 }
 
+// A few partitions per node suffice for balance. Each further one costs the handoff of its objects,
+// and log entries in every step.
+std::size_t compute_split_threshold(const Layout& layout, std::size_t split_player_count) {
+  constexpr std::size_t max_unscaled_players_per_node = 300;
+  std::size_t player_count = 0;
+  for (const Leaf& leaf : layout.get_leaves()) player_count += leaf.player_count;
+  const std::size_t max_unscaled_count =
+      max_unscaled_players_per_node * std::max<std::size_t>(layout.get_nodes().size(), 1);
+  return split_player_count * std::max(player_count, max_unscaled_count) / max_unscaled_count;
+}
+
 }  // namespace
 
 Planner::Planner(const CoordinatorOptions& options)
@@ -106,9 +117,10 @@ void Planner::relieve_overloaded_nodes(Layout& layout, Instant now) {
 
 void Planner::split_crowds(Layout& layout) const {
   const std::size_t leaf_count = layout.get_leaves().size();
+  const std::size_t split_threshold = compute_split_threshold(layout, options_.split_player_count);
   for (std::size_t index = 0; index < leaf_count; ++index) {
     const Leaf leaf = layout.get_leaves()[index];
-    if (!leaf.is_settled || leaf.player_count <= options_.split_player_count) continue;
+    if (!leaf.is_settled || leaf.player_count <= split_threshold) continue;
     const std::optional<Cut> cut = find_player_cut(layout, leaf, min_width_);
     if (!cut) continue;
     const std::size_t added_index = layout.split_leaf(index, *cut, find_heavier_side(leaf, *cut));

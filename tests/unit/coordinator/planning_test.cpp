@@ -69,6 +69,15 @@ TEST_F(PlanningTest, SurvivorsShareTheLoadOfALostNode) {
   expect_stable_map();
 }
 
+TEST_F(PlanningTest, SplitThresholdGrowsWithThePlayersPerNode) {
+  add_objects(ObjectType::player, 2'000, {});
+  start_world(2);
+  run_for(15s);
+  EXPECT_LE(get_max_player_count(), 500U);
+  EXPECT_GT(get_max_player_count(), options.split_player_count);
+  expect_stable_map();
+}
+
 TEST_F(PlanningTest, CrowdSplitsAndMergesAfterDispersal) {
   add_objects(ObjectType::npc, 16'000, {});
   const std::vector<ObjectId> players = add_objects(ObjectType::player, 400, {});
