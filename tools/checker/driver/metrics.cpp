@@ -460,6 +460,12 @@ void Metrics::summarize_action_classes(Report& report) const {
       values[fmt::format("{}_p99_ms", prefix)] = get_percentile(group, 0.99);
     }
   }
+  for (const auto& [category, group] :
+       group_by_category(select_samples(Series::observer_latency, {.scope = Scope::all}))) {
+    MetricValues& values = report.action_classes[get_class_name(category)];
+    values["observer_sample_count_all_samples"] = static_cast<double>(group.size());
+    values["observer_p99_ms_all_samples"] = get_percentile(group, 0.99);
+  }
 }
 
 void Metrics::summarize_checkpoints(Report& report) const {
