@@ -281,11 +281,23 @@ void Feed::add_objects(Subscriber& subscriber, std::vector<ObjectId> ids, bool a
   if (ids.empty()) return;
   std::ranges::sort(ids);
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+  const TopicCopy& copy = subscriber.copies.get_copy();
+  // Objects that fit into this update need no second copy.
+  const bool is_small =
+      ids.size() <= snapshot_chunk_object_count && copy.get_byte_count() <= chunk_byte_count;
+  if (is_small && are_upserts_needed)
+    subscriber.snapshot_byte_count =
+        std::max(subscriber.snapshot_byte_count, copy.get_byte_count());
   FeedSnapshot snapshot;
+  std::string encoding;
   for (const ObjectId id : ids) {
-    const Object& object = subscriber.copies.get_copy().get_object(id);
-    if (get_access(object, subscriber.topics) == Access::none) {
+    const Object& object = copy.get_object(id);
+    const Access access = get_access(object, subscriber.topics);
+    if (access == Access::none) {
       subscriber.update.add_number(Update::kRemovalsFieldNumber, to_number(id));
+    } else if (are_upserts_needed && is_small) {
+      encoder_.encode_object(object, access, encoding);
+      subscriber.update.add_bytes(Update::kUpsertsFieldNumber, encoding);
     } else if (are_upserts_needed) {
       snapshot.add_object(object, subscriber.topics);
     }

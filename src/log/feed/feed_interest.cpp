@@ -15,7 +15,7 @@ bool is_overlapping(const Topic& topic, const Rectangle& area) {
 }  // namespace
 
 void PartitionInterest::install_map(const proto::PartitionMap& map, const TopicSet& topics) {
-  const std::map<PartitionId, Partition> previous = std::exchange(partitions_, {});
+  const HashMap<PartitionId, Partition> previous = std::exchange(partitions_, {});
   for (const proto::PartitionMap::Partition& entry : map.partitions()) {
     Partition& partition = partitions_[PartitionId{entry.id()}] = {from_proto(entry.area())};
     const auto before = previous.find(PartitionId{entry.id()});

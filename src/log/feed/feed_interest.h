@@ -1,8 +1,6 @@
 // The partitions whose every batch a gateway must hear of: those that overlap one of its cells.
 #pragma once
 
-#include <map>
-
 #include "log/feed/feed_topics.h"
 
 namespace nimbara::shard {
@@ -20,7 +18,7 @@ class PartitionInterest {
     int cell_count = 0;
   };
 
-  std::map<PartitionId, Partition> partitions_;
+  HashMap<PartitionId, Partition> partitions_;
 };
 
 }  // namespace nimbara::shard

@@ -50,17 +50,15 @@ void FeedRouter::visit_recipients(const Topic& topic, Visitor visit) {
 }
 
 void FeedRouter::route_entry(const FeedEntry& entry) {
-  // A loop of lookups alone keeps several cache misses in flight.
+  // Separate loops keep several cache misses in flight.
+  slice_routes_.clear();
   for (const SliceList::Slice& slice : entry.slices) {
-    const auto topic = recipients_.find({proto::LAYER_FINE, slice.cell});
-    if (topic != recipients_.end()) {
-      __builtin_prefetch(static_cast<const void*>(topic->second.data()));
-    }
+    visit_recipients({proto::LAYER_FINE, slice.cell}, [&](FeedRecipient& recipient) {
+      recipient.slices.prefetch_slice(slice);
+      slice_routes_.emplace_back(&slice, &recipient);
+    });
   }
-  for (const SliceList::Slice& slice : entry.slices) {
-    visit_recipients({proto::LAYER_FINE, slice.cell},
-                     [&](FeedRecipient& recipient) { recipient.slices.add_slice(slice); });
-  }
+  for (const auto& [slice, recipient] : slice_routes_) recipient->slices.add_slice(*slice);
   route_poses(entry.poses);
   for (const FeedEntry::Change& change : entry.changes) {
     const auto departure = entry.departures.find(change.id);

@@ -70,6 +70,7 @@ class FeedRouter {
   bool is_replaying_ = false;
   std::uint64_t visit_number_ = 0;
   std::vector<FeedRecipient*> change_recipients_;
+  std::vector<std::pair<const SliceList::Slice*, FeedRecipient*>> slice_routes_;
   ObjectEncoder encoder_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/prefetch.h"
 #include "protocol/codec/change_columns.h"
 #include "protocol/codec/pose_rows.h"
 
@@ -25,7 +26,14 @@ void TopicCopy::add_contents(TopicContents contents) {
       has_other_topic = true;
     }
   }
-  for (const Object& object : contents.objects) __builtin_prefetch(object.data.get());
+  // estimate_byte_count and the encoder read the state sections, which are separate allocations.
+  for (const Object& object : contents.objects)
+    prefetch_range(object.data.get(), object.data.get() + 1);
+  for (const Object& object : contents.objects) {
+    __builtin_prefetch(&object.data->public_state());
+    __builtin_prefetch(&object.data->server_state());
+  }
+  if (indexes_.empty()) indexes_.reserve(contents.objects.size());
   for (Object& object : contents.objects) {
     if (!has_other_topic || is_member(object)) put_object(std::move(object));
   }

@@ -17,6 +17,12 @@ class FeedSliceWriter {
  public:
   // The log has applied `slice`. It gets all its keys unless the subscriber has those of its base.
   void add_slice(const SliceList::Slice& slice);
+  // Starts loading what add_slice reads.
+  [[gnu::always_inline]] void prefetch_slice(const SliceList::Slice& slice) const {
+    __builtin_prefetch(slice.body.data());
+    if (const std::size_t number = slice.membership.block_number; number < sent_versions_.size())
+      __builtin_prefetch(&sent_versions_[number], 1);
+  }
   [[nodiscard]] std::string_view get_bytes() const { return bytes_; }
   void clear_bytes() { bytes_.clear(); }
 
