@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "core/containers.h"
 #include "core/time.h"
 #include "protocol/peer.pb.h"
 #include "simulation/clock/step_scheduler.h"
@@ -34,6 +35,46 @@ struct Controller {
   void mark_repositioned() { reposition_step_count = max_unsaved_step_count + 1; }
 };
 
-using ControllerTable = std::map<ObjectId, Controller>;
+// The part of std::map's interface that the node uses. Every input needs a lookup, and a search of
+// the tree would miss the cache at each level.
+class ControllerTable {
+ public:
+  using Iterator = std::map<ObjectId, Controller>::iterator;
+
+  ControllerTable() = default;
+  ControllerTable(const ControllerTable&) = delete;
+  ControllerTable& operator=(const ControllerTable&) = delete;
+
+  // Iteration is by ascending id.
+  [[nodiscard]] auto begin() { return controllers_.begin(); }
+  [[nodiscard]] auto end() { return controllers_.end(); }
+  [[nodiscard]] auto begin() const { return controllers_.begin(); }
+  [[nodiscard]] auto end() const { return controllers_.end(); }
+  [[nodiscard]] std::size_t size() const { return controllers_.size(); }
+  [[nodiscard]] bool empty() const { return controllers_.empty(); }
+  [[nodiscard]] bool contains(ObjectId id) const { return entries_.contains(id); }
+  [[nodiscard]] Controller& at(ObjectId id) { return entries_.at(id)->second; }
+  [[nodiscard]] const Controller& at(ObjectId id) const { return entries_.at(id)->second; }
+  [[nodiscard]] Iterator find(ObjectId id) {
+    const auto entry = entries_.find(id);
+    return entry == entries_.end() ? end() : entry->second;
+  }
+  [[nodiscard]] auto find(ObjectId id) const {
+    const auto entry = entries_.find(id);
+    return entry == entries_.end() ? end() : entry->second;
+  }
+
+  Controller& operator[](ObjectId id) {
+    return (entries_[id] = controllers_.try_emplace(id).first)->second;
+  }
+  void erase(Iterator entry) {
+    entries_.erase(entry->first);
+    controllers_.erase(entry);
+  }
+
+ private:
+  std::map<ObjectId, Controller> controllers_;
+  HashMap<ObjectId, Iterator> entries_;
+};
 
 }  // namespace nimbara::simulation
