@@ -20,6 +20,7 @@ class GatewayChooser {
   [[nodiscard]] bool has_advice() const { return !advised_addresses_.empty(); }
   // For `duration` and up to half as long again, so that clients don't return together.
   void avoid_gateway(const std::string& address, Duration duration);
+  void clear_avoidance() { avoidance_end_times_.clear(); }
   [[nodiscard]] bool is_avoided(const std::string& address) const;
 
   // Returns the best advised gateway other than `active` that is not avoided.

@@ -24,6 +24,7 @@ class GatewayConnection {
   [[nodiscard]] bool is_connected() const { return is_connected_; }
   // True once the gateway has answered the hello.
   [[nodiscard]] bool is_authenticated() const { return received_byte_count_ > 0; }
+  [[nodiscard]] Instant get_dial_time() const { return dial_time_; }
   // Of the latest message, or of the dial.
   [[nodiscard]] Instant get_receive_time() const { return receive_time_; }
   // When the gateway last had an answer from the log, as far as the client knows.
@@ -77,6 +78,7 @@ class GatewayConnection {
   bool is_view_stalled_ = false;
   Instant send_time_;
   Instant receive_time_;
+  Instant dial_time_ = send_time_;
   Instant unacknowledged_time_;       // Of the first message that is not acknowledged.
   std::optional<Instant> ping_time_;  // Of the first ping since the latest heartbeat.
   Duration round_trip_{};

@@ -145,6 +145,8 @@ void GatewayPair::activate_connection(GatewayConnection& connection) {
 }
 
 void GatewayPair::handle_active_message(GatewayConnection& active, std::string_view bytes) {
+  if (!active.is_authenticated())
+    redials_.record_answer(active.get_dial_time(), environment_.get_time());
   const Instant previous_time = active.get_receive_time();
   const Duration previous_silence = active.get_log_silence();
   proto::FromGateway message;
@@ -225,6 +227,7 @@ void GatewayPair::handle_advice(const proto::FromGateway::Advice& advice) {
   policy_.delay_move();
   is_redirected_ = !proof_ && std::exchange(accepts_redirect_, false) &&
                    !advice.addresses().empty() && advice.addresses(0) != advice.sender_address();
+  if (is_redirected_ && redials_.has_slow_answer()) chooser_.clear_avoidance();
 }
 
 void GatewayPair::handle_close(const Close& close) {

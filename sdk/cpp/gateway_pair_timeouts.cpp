@@ -9,8 +9,7 @@ namespace {
 constexpr Duration active_ping_interval = 500ms;
 constexpr Duration standby_ping_interval = 2s;
 constexpr Duration comparison_interval = 300ms;  // Of a standby's pings beside a slow gateway.
-// A connection that has not answered its hello, and an established one with no better alternative.
-constexpr Duration connect_timeout = 2s;
+// For an established connection with no better alternative.
 constexpr Duration abandon_timeout = 15s;
 // Longer than an election. The spread and the growing interval limit the dials in a log outage.
 constexpr Duration min_trial_stall = 2s;
@@ -18,7 +17,7 @@ constexpr Duration trial_spread = 1'500ms;
 constexpr Duration trial_timeout = 3s;
 constexpr Duration max_trial_interval = 15s;
 
-Duration get_timeout(const GatewayConnection& connection) {
+Duration get_timeout(const GatewayConnection& connection, Duration connect_timeout) {
   return connection.is_authenticated() ? abandon_timeout : connect_timeout;
 }
 
@@ -28,11 +27,10 @@ Instant GatewayPair::check_active(Instant now) {
   if (!active_) return Instant::max();
   // Before the login there is no standby, so a gateway without the log is left for the next one.
   const bool can_rotate = !proof_ && chooser_.has_alternative(active_->get_advertised_address());
-  const Duration timeout =
-      connect_timeout * redials_.get_timeout_factor(options_.gateway_addresses.size());
-  const Instant abandon_time =
-      can_rotate ? active_->get_progress_time() + timeout
-                 : active_->get_receive_time() + std::max(timeout, get_timeout(*active_));
+  const Duration timeout = redials_.get_connect_timeout(options_.gateway_addresses.size(), now);
+  const Instant abandon_time = can_rotate
+                                   ? active_->get_progress_time() + timeout
+                                   : active_->get_receive_time() + get_timeout(*active_, timeout);
   const Instant switch_time =
       standby_ ? policy_.probe_standby(*active_, *standby_, shard_, now) : Instant::max();
   if (now >= std::min(abandon_time, switch_time)) {
@@ -54,7 +52,8 @@ Instant GatewayPair::check_active(Instant now) {
 
 Instant GatewayPair::check_standby(Instant now) {
   if (!standby_) return Instant::max();
-  const Instant abandon_time = standby_->get_receive_time() + get_timeout(*standby_);
+  const Duration timeout = redials_.get_connect_timeout(options_.gateway_addresses.size(), now);
+  const Instant abandon_time = standby_->get_receive_time() + get_timeout(*standby_, timeout);
   if (now >= abandon_time) {
     environment_.close(standby_->get_id());
     drop_standby("the gateway is silent", standby_->is_authenticated());
@@ -69,7 +68,9 @@ Instant GatewayPair::check_standby(Instant now) {
 // The active connection's pings cause enough polls for the times that this doesn't return.
 Instant GatewayPair::check_candidate(Instant now) {
   if (candidate_) {
-    const Instant abandon_time = candidate_->get_receive_time() + connect_timeout;
+    const Instant abandon_time =
+        candidate_->get_receive_time() +
+        redials_.get_connect_timeout(options_.gateway_addresses.size(), now);
     if (now >= abandon_time) {
       drop_candidate();
     } else if (trial_end_time_ && now >= *trial_end_time_) {

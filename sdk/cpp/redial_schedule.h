@@ -12,19 +12,29 @@ class RedialSchedule {
   [[nodiscard]] std::size_t get_attempt_count() const { return attempt_count_; }
   // Returns the earliest time of the next dial.
   [[nodiscard]] Instant get_dial_time() const { return dial_time_; }
-  // Each attempt adds to an overload, so the timeout doubles after each pass over the gateways.
-  [[nodiscard]] int get_timeout_factor(std::size_t address_count) const;
+  // Returns how long a dial may go without an answer. Each attempt adds to an overload, so it
+  // doubles after each pass over the gateways, and grows with the delay of a recent answer.
+  [[nodiscard]] Duration get_connect_timeout(std::size_t address_count, Instant now) const;
+  // Returns whether the latest answer took so long that earlier timeouts indicate no failure.
+  [[nodiscard]] bool has_slow_answer() const;
 
   void record_dial(Environment& environment);
   // An active connection has timed out.
   void record_timeout() { ++timeout_count_; }
-  void record_welcome() { *this = {}; }
+  // Call it for the first message of a connection.
+  void record_answer(Instant dial_time, Instant now) {
+    answer_delay_ = now - dial_time;
+    answer_time_ = now;
+  }
+  void record_welcome();
   void skip_delay() { dial_time_ = {}; }
   void restart_backoff();
 
  private:
   Instant dial_time_;
   Duration delay_{};  // The latest one, without its jitter.
+  Duration answer_delay_{};
+  Instant answer_time_;
   std::size_t attempt_count_ = 0;
   std::size_t timeout_count_ = 0;
 };

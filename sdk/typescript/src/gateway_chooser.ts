@@ -67,6 +67,13 @@ export class GatewayChooser {
     );
   }
 
+  /** Only the addresses that can never be dialled stay avoided. */
+  clearAvoidance(): void {
+    for (const [address, endTime] of this.#avoidanceEndTimes) {
+      if (endTime !== Infinity) this.#avoidanceEndTimes.delete(address);
+    }
+  }
+
   /** Returns the best advised gateway other than `active` that is not avoided. */
   findAdvisedGateway(active: string): string | undefined {
     return this.#advisedAddresses.find(

@@ -20,6 +20,7 @@ const PEAK_DECAY_PER_MESSAGE = 31 / 32;
 export class GatewayConnection {
   /** Of the latest message, or of the dial. */
   receiveTime = performance.now();
+  readonly dialTime = this.receiveTime;
   /** From the gateway's latest frame or heartbeat, as are the next five. */
   sessionCount = 0;
   shard = 0;

@@ -186,6 +186,7 @@ export class GatewayPair implements SocketListener {
   }
 
   #handleActiveMessage(active: GatewayConnection, data: unknown): void {
+    if (!active.isAuthenticated) this.#redials.recordAnswer(active.dialTime, performance.now());
     const { receiveTime: previousTime, logSilence: previousSilence } = active;
     const message = active.readMessage(data);
     this.#policy.recordGap(active.receiveTime - previousTime, active.receiveTime);
@@ -209,6 +210,7 @@ export class GatewayPair implements SocketListener {
       this.#isRedirected =
         !this.#proof && this.#acceptsRedirect && (addresses[0] ?? senderAddress) !== senderAddress;
       this.#acceptsRedirect = false;
+      if (this.#isRedirected && this.#redials.hasSlowAnswer) this.#chooser.clearAvoidance();
     } else if (message.case === "heartbeat" && !this.#proof) {
       active.sendPing(this.#shard); // A login that replaces another one waits for an acknowledgement.
     } else if (message.case === "redundancyOffer") {

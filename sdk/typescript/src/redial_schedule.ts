@@ -17,6 +17,8 @@ const ACTIVE_BACKOFF: Backoff = { firstDelay: 100, factor: 1.5, maxDelay: 4000 }
 // A gateway that stays down must not make the browser delay the dial after the next failure.
 const STANDBY_BACKOFF: Backoff = { firstDelay: 250, factor: 2, maxDelay: 60_000 };
 const MAX_TIMEOUT_FACTOR = 4;
+const MAX_TIMELY_ANSWER_DELAY = 500; // A quarter of the shortest timeout.
+const ANSWER_RETENTION = 16_000;
 const MAX_JITTER_FRACTION = 0.2;
 
 export class RedialSchedule {
@@ -26,6 +28,8 @@ export class RedialSchedule {
   timeoutCount = 0;
   #dialTime = 0;
   #jitterFactor = 1;
+  #answerDelay = 0;
+  #answerTime = 0;
   #failureTimes: number[] = [];
 
   /** Returns the earliest time of the next dial. */
@@ -42,10 +46,25 @@ export class RedialSchedule {
     return dialTime - oldestTime < FAILURE_WINDOW ? MAX_BROWSER_DELAY : 0;
   }
 
-  /** Each attempt adds to an overload, so the timeout doubles after each pass over the gateways. */
+  /** Whether the latest answer took so long that earlier timeouts indicate no failure. */
+  get hasSlowAnswer(): boolean {
+    return this.#answerDelay > MAX_TIMELY_ANSWER_DELAY;
+  }
+
+  /**
+   * Each attempt adds to an overload, so the timeout doubles after each pass over the gateways, and grows
+   * with the delay of a recent answer.
+   */
   getTimeoutFactor(addressCount: number): number {
     const passCount = Math.floor(this.timeoutCount / Math.max(2, addressCount));
-    return Math.min(2 ** passCount, MAX_TIMEOUT_FACTOR);
+    const delay = performance.now() < this.#answerTime + ANSWER_RETENTION ? this.#answerDelay : 0;
+    return Math.min(Math.max(2 ** passCount, delay / MAX_TIMELY_ANSWER_DELAY), MAX_TIMEOUT_FACTOR);
+  }
+
+  /** Call it for the first message of a connection. */
+  recordAnswer(dialTime: number, now: number): void {
+    this.#answerDelay = now - dialTime;
+    this.#answerTime = now;
   }
 
   recordDial(now: number): void {

@@ -73,3 +73,12 @@ test("the connect timeout doubles after each pass over the gateways, twice at mo
   });
   assert.deepEqual(factors, [1, 1, 2, 4, 4]);
 });
+
+test("a slow answer lengthens the timeout for 16 s", () => {
+  const schedule = new RedialSchedule();
+  const now = Math.floor(performance.now());
+  schedule.recordAnswer(now - 1500, now);
+  assert.equal(schedule.getTimeoutFactor(6), 3);
+  schedule.recordAnswer(now - 17_500, now - 16_000);
+  assert.equal(schedule.getTimeoutFactor(6), 1);
+});
