@@ -11,6 +11,13 @@ std::size_t get_shard_count(const proto::WorldDefinition& definition) {
   return std::max(definition.districts_size(), 1);
 }
 
+ShardId get_home_shard(const proto::WorldDefinition& definition, ObjectId id) {
+  for (const proto::RetiredShard& retired : definition.retired_shards()) {
+    if (ShardId{retired.shard()} == get_object_shard(id)) return ShardId{retired.home_shard()};
+  }
+  return get_object_shard(id);
+}
+
 ShardId find_district(const proto::WorldDefinition& definition, const Vector3& position) {
   for (const proto::District& district : definition.districts()) {
     if (is_in_tile(district.area(), position)) return ShardId{district.shard()};

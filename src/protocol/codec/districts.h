@@ -26,11 +26,14 @@ inline constexpr ShardId directory_shard{0};
 // Returns at least 1.
 [[nodiscard]] std::size_t get_shard_count(const proto::WorldDefinition& definition);
 
-// Returns the shard that allocated `id`, where a lookup of the object starts.
+// Returns the shard that allocated `id`. It may be retired.
 [[nodiscard]] constexpr ShardId get_object_shard(ObjectId id) {
   return ShardId{static_cast<std::uint32_t>(to_number(id) >>
                                             (object_session_bit_count + object_counter_bit_count))};
 }
+
+// Returns the shard where a lookup of `id` starts. For an invalid id, it may not exist.
+[[nodiscard]] ShardId get_home_shard(const proto::WorldDefinition& definition, ObjectId id);
 
 [[nodiscard]] ShardId find_district(const proto::WorldDefinition& definition,
                                     const Vector3& position);
