@@ -13,6 +13,10 @@ struct ObjectUpdater {
   [[nodiscard]] Object* find_object(std::uint32_t row) const {
     return indexes[row] == absent_object_index ? nullptr : &objects[indexes[row]];
   }
+  [[nodiscard]] Object* record_move(std::uint32_t row) const {
+    if (indexes[row] != absent_object_index) move_indexes.push_back(indexes[row]);
+    return find_object(row);
+  }
   void add_velocity(std::uint32_t row, Vector3 change) const {
     if (Object* object = find_object(row)) object->pose.velocity = object->pose.velocity + change;
   }
@@ -20,14 +24,15 @@ struct ObjectUpdater {
     if (Object* object = find_object(row)) object->pose.heading = heading;
   }
   void add_move_sequence(std::uint32_t row, std::uint64_t increase) const {
-    if (Object* object = find_object(row)) object->last_move_sequence += increase;
+    if (Object* object = record_move(row)) object->last_move_sequence += increase;
   }
   void set_posture(std::uint32_t row, const Posture& posture) const {
-    if (Object* object = find_object(row)) object->posture = posture;
+    if (Object* object = record_move(row)) object->posture = posture;
   }
 
   Object* objects;
   const ObjectIndex* indexes;  // By row.
+  std::vector<ObjectIndex>& move_indexes;
 };
 
 }  // namespace
@@ -58,7 +63,9 @@ void MirrorStore::apply_slices(std::span<const FeedSlice> slices, Tick tick,
     locate_rows(slice, offset, can_move);
     const std::span indexes = std::span(row_indexes_).subspan(offset, slice.rows.size());
     offset += indexes.size();
-    visit_columns(slice.columns, indexes.size(), ObjectUpdater{objects.data(), indexes.data()});
+    move_indexes_.clear();
+    visit_columns(slice.columns, indexes.size(),
+                  ObjectUpdater{objects.data(), indexes.data(), move_indexes_});
     std::size_t moved_count = 0;
     for (const ObjectIndex index : indexes) {
       if (index == absent_object_index) continue;
@@ -69,6 +76,7 @@ void MirrorStore::apply_slices(std::span<const FeedSlice> slices, Tick tick,
     }
     // The observer reads each slice's objects while they are still in the cache.
     if (moved_count > 0) observer_.handle_movement(indexes.first(moved_count));
+    if (!move_indexes_.empty()) observer_.handle_moves(move_indexes_);
   }
 }
 
@@ -91,7 +99,9 @@ void MirrorStore::apply_pose(const PoseRow& row, const Object& object, Tick tick
   stored.last_move_sequence = row.last_move_sequence;
   stored.posture = row.posture;
   // A holder topic repeats its root's pose in each batch with that root's partition and tick.
-  if (std::exchange(stored.tick, tick) != tick) observer_.handle_movement({&index, 1});
+  if (std::exchange(stored.tick, tick) == tick) return;
+  observer_.handle_movement({&index, 1});
+  observer_.handle_moves({&index, 1});
 }
 
 ObjectIndex MirrorStore::put_object(const proto::Object& message) {

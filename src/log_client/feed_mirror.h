@@ -17,6 +17,9 @@ class MirrorObserver {
   // Steps were applied to these objects; a large update makes several calls. An upsert or
   // removal in the same update overrides that state, which may be meaningless.
   virtual void handle_movement(std::span<const ObjectIndex> indexes) = 0;
+  // Follows handle_movement, for those of its objects that may have a new move sequence or posture.
+  // Both are in another cache line than the pose.
+  virtual void handle_moves(std::span<const ObjectIndex> /*indexes*/) {}
   // `before` is null for an object that is new to the mirror. After a reset both may be equal.
   virtual void handle_upsert(ObjectIndex index, const Object* before) = 0;
   // The object is still in the store.
@@ -56,7 +59,9 @@ class MirrorStore {
   MirrorObserver& observer_;
   ObjectStore store_;
   ObjectDataCache data_cache_;
-  std::vector<ObjectIndex> row_indexes_;  // A buffer of apply_slices.
+  // Buffers of apply_slices.
+  std::vector<ObjectIndex> row_indexes_;
+  std::vector<ObjectIndex> move_indexes_;
 };
 
 }  // namespace nimbara

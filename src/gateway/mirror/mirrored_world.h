@@ -62,6 +62,7 @@ class MirroredWorld final : private MirrorObserver {
   };
 
   void handle_movement(std::span<const ObjectIndex> indexes) override;
+  void handle_moves(std::span<const ObjectIndex> indexes) override { tiles_.record_moves(indexes); }
   void handle_upsert(ObjectIndex index, const Object* before) override;
   void handle_removal(ObjectIndex index) override;
 

@@ -9,7 +9,7 @@ namespace {
 // A tile whose crowd has left is compacted to this many elements per object, and one more block.
 constexpr std::size_t max_elements_per_object = 4;
 
-void copy_step_fields(const Object& object, RowFields& state) {
+[[gnu::always_inline]] inline void copy_pose_fields(const Object& object, RowFields& state) {
   const Pose& pose = object.pose;
   state[tick_field] = to_number(object.tick);
   state[x_field] = to_view_units(pose.position.x);
@@ -19,6 +19,10 @@ void copy_step_fields(const Object& object, RowFields& state) {
   state[x_velocity_field] = to_velocity_units(pose.velocity.x);
   state[y_velocity_field] = to_velocity_units(pose.velocity.y);
   state[z_velocity_field] = to_velocity_units(pose.velocity.z);
+}
+
+void copy_step_fields(const Object& object, RowFields& state) {
+  copy_pose_fields(object, state);
   state[move_sequence_field] = object.last_move_sequence;
 }
 
@@ -54,7 +58,7 @@ void TileTable::record_steps(std::span<const ObjectIndex> indexes, Slot slot) {
     if (tile == nullptr) continue;
     const Object& object = objects[index];
     // No step lowers a counter, so if its high bits are 0, they were 0 before.
-    const bool has_high_bits = (to_number(object.tick) | object.last_move_sequence) > UINT32_MAX;
+    const bool has_high_bits = to_number(object.tick) > UINT32_MAX;
     if (get_cell(object.pose, tile_shift) != tile->key.cell ||
         (has_high_bits && get_counter_high_bits(object) != tile->get_members()[element].high_bits))
         [[unlikely]] {
@@ -62,10 +66,20 @@ void TileTable::record_steps(std::span<const ObjectIndex> indexes, Slot slot) {
     }
     if (tile->view_count == 0) continue;
     ElementState& state = tile->states[element];
-    copy_step_fields(object, state);
+    copy_pose_fields(object, state);
     state.record_change(period_);
     state.record_step(slot);
     tile->is_snapshot_current = false;
+  }
+}
+
+void TileTable::record_moves(std::span<const ObjectIndex> indexes) {
+  for (const ObjectIndex index : indexes) {
+    const auto [tile, element] = get_location(index);
+    if (tile == nullptr) continue;
+    const Object& object = store_.get_elements()[index];
+    tile->states[element][move_sequence_field] = object.last_move_sequence;
+    if (object.last_move_sequence > UINT32_MAX) record_change(index);
   }
 }
 

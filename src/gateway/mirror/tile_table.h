@@ -15,6 +15,8 @@ class TileTable {
       : store_(store), field_filter_(field_filter) {}
 
   void record_steps(std::span<const ObjectIndex> indexes, Slot slot);
+  // Call it after record_steps, for the objects whose steps have applied a move.
+  void record_moves(std::span<const ObjectIndex> indexes);
   // For any other change of an object, or of its filtered state.
   void record_change(ObjectIndex index);
   void remove_object(ObjectIndex index);
