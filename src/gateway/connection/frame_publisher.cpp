@@ -71,6 +71,20 @@ void FramePublisher::set_welcome(const proto::SessionProof& proof,
   welcome_.set_max_pending_action_count(pending_action_limit);
 }
 
+bool FramePublisher::needs_round(const Round& round) const {
+  const bool is_served = early_slot_ == round.slot;
+  if (round.type == Round::Type::early) {
+    return is_established_ && !is_served &&
+           std::ranges::none_of(round.awaited_partitions, [&](const auto& partition) {
+             return subscription_.may_show_area(partition.shard, partition.area);
+           });
+  }
+  if (!is_served || round.new_slot_count == 0 || !round.has_only_awaited_steps) return true;
+  // An action may have taken the character to the owner of a distant area.
+  const Object* character = lookup_.find_character();
+  return character == nullptr || private_view_.has_unsent_pose(*character);
+}
+
 void FramePublisher::prepare_round(const Object* character) {
   round_character_ = character;
   if (round_character_ == nullptr || !context_.definition.is_installed()) return;
@@ -124,8 +138,10 @@ std::optional<FramePlan> FramePublisher::plan_frame(const Round& round, const Ob
                                                     Instant now) {
   const bool is_congested = channel_.is_congested();
   if (!is_congested && channel_.has_bandwidth(now)) {
+    if (round.type == Round::Type::early) early_slot_ = round.slot;
     return make_frame_plan(context_.definition.get_policy(), round, view_phase_);
   }
+  if (round.type != Round::Type::complete) return std::nullopt;
   // The outer tiers are postponed and not skipped, so that no layer starves.
   view_phase_ -= round.new_slot_count;
   if (is_congested && !private_view_.has_unsent_results(character)) return std::nullopt;

@@ -47,6 +47,8 @@ class FramePublisher {
   // Sets what the first frame tells about the session.
   void set_welcome(const proto::SessionProof& proof, std::uint64_t pending_action_limit);
 
+  // Returns false if the session may omit `round`.
+  [[nodiscard]] bool needs_round(const Round& round) const;
   // As in PlayerSession. Without `character` the round sends nothing.
   void prepare_round(const Object* character);
   void publish_round(const std::optional<Round>& round, FrameScratch& scratch, Instant now);
@@ -69,6 +71,7 @@ class FramePublisher {
   const Object* round_character_ = nullptr;  // From prepare_round until the end of that round.
   const Object* viewpoint_ = nullptr;  // Likewise: the character, or the one that it spectates.
   std::uint64_t view_phase_ = 0;       // Sessions of equal phase get outer tiers in the same slots.
+  Slot early_slot_{};                  // Of the latest early round that has served the session.
   std::uint64_t sent_definition_change_count_ = 0;
   std::uint32_t sent_clock_rate_permille_ = 0;
   ViewSubscription subscription_;

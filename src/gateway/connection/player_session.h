@@ -83,7 +83,8 @@ class PlayerSession {
   // What was sent to the log may be lost; the next advance_session repeats it.
   void expire_requests() { inputs_.expire_requests(); }
 
-  // Call both once in every round of the world, from a successful try_complete_join on. Without
+  [[nodiscard]] bool needs_round(const Round& round) const { return frames_.needs_round(round); }
+  // Call both once in every round that it needs, from a successful try_complete_join on. Without
   // `round` the second sends only a first frame.
   void prepare_round();
   void publish_round(const std::optional<Round>& round, FrameScratch& scratch, Instant now) {

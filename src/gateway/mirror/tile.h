@@ -19,6 +19,9 @@ inline constexpr std::int32_t tile_side = 1 << (tile_shift - view_unit_shift);  
 // Counts the rounds of a gateway from 1.
 using RoundNumber = std::uint64_t;
 
+// A period has the changes between two rounds. A near set has those of at most this many.
+inline constexpr std::uint32_t max_period_count = 8;
+
 struct TileKey {
   // Returns whether any point of the tile is within `radius`. Both lengths are in view units.
   [[nodiscard]] bool intersects_circle(InstanceId instance, Vector3 center, float radius) const {
@@ -46,8 +49,10 @@ struct ElementState : RowFields {
   [[nodiscard]] std::uint32_t get_version() const { return (*this)[version_index]; }
   [[nodiscard]] bool has_links() const { return ((*this)[flags_index] & links_flag) != 0; }
   // Both compare 15 bits, so they are true once in a while for an object at rest.
-  [[nodiscard]] bool has_changed_in(std::uint32_t period) const {
-    return (((*this)[flags_index] ^ period) & period_mask) == 0 && get_version() != 0;
+  // The first returns the periods from the latest change to `period`, at most max_period_count.
+  [[nodiscard]] std::uint32_t get_change_age(std::uint32_t period) const {
+    const std::uint32_t age = (period - (*this)[flags_index]) & period_mask;
+    return get_version() == 0 ? max_period_count : std::min(age, max_period_count);
   }
   [[nodiscard]] bool has_stepped_in(Slot slot) const {
     return ((*this)[flags_index] & step_mask) == encode_step(slot);

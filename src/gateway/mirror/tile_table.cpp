@@ -103,7 +103,8 @@ void TileTable::begin_round() {
 }
 
 std::uint32_t TileTable::end_period() {
-  new_tile_keys_ = std::exchange(pending_tile_keys_, {});
+  std::erase_if(new_tiles_,
+                [&](const NewTile& tile) { return period_ - tile.period >= max_period_count; });
   return period_++;
 }
 
@@ -244,7 +245,7 @@ void TileTable::occupy_element(Tile& tile, TileMember member) {
   placements_[member.index].tile = &tile;
   placements_[member.index].element = element;
   members[element] = std::move(member);
-  if (tile.object_count++ == 0) pending_tile_keys_.push_back(tile.key);
+  if (tile.object_count++ == 0) new_tiles_.push_back({tile.key, period_});
 }
 
 TileMember TileTable::vacate_element(ObjectIndex index) {

@@ -11,6 +11,11 @@ namespace nimbara::gateway {
 
 class TileTable {
  public:
+  struct NewTile {
+    TileKey key;
+    std::uint32_t period = 0;  // In which it got its first object.
+  };
+
   TileTable(const ObjectStore& store, const FieldFilter& field_filter)
       : store_(store), field_filter_(field_filter) {}
 
@@ -22,7 +27,7 @@ class TileTable {
   void remove_object(ObjectIndex index);
   // Moves the changed objects to their tiles. The store must not change until the round has ended.
   void begin_round();
-  // Returns the period of the changes since the previous call, for ElementState::has_changed_in.
+  // Returns the period of the changes since the previous call, for ElementState::get_change_age.
   std::uint32_t end_period();
 
   // The remaining methods, apart from release_tile, are valid during a round.
@@ -36,8 +41,8 @@ class TileTable {
   }
   // For a visible object, also in a tile that is not held.
   [[nodiscard]] ElementState read_state(ObjectIndex index) const;
-  // Returns the tiles that have got their first object in the period that ended last.
-  [[nodiscard]] std::span<const TileKey> get_new_tile_keys() const { return new_tile_keys_; }
+  // Returns those of the last max_period_count periods, oldest first.
+  [[nodiscard]] const std::vector<NewTile>& get_new_tiles() const { return new_tiles_; }
   [[nodiscard]] Tile* find_tile(const TileKey& key) const;
   // A tile keeps its address, and has current states, while it is held.
   void hold_tile(Tile& tile);
@@ -83,8 +88,7 @@ class TileTable {
   HashMap<TileKey, std::unique_ptr<Region>> regions_;
   std::vector<Placement> placements_;  // By ObjectIndex.
   std::vector<ObjectIndex> changed_indexes_;
-  std::vector<TileKey> new_tile_keys_;
-  std::vector<TileKey> pending_tile_keys_;  // The same, for the present period.
+  std::vector<NewTile> new_tiles_;
   RoundNumber round_number_ = 0;
   std::uint32_t period_ = 0;
   std::uint32_t last_version_ = 1;

@@ -53,6 +53,7 @@ Instant GatewayThread::poll() {
   router_.receive_messages();
   if (std::exchange(has_yielded_round_, false))
     links_.record_input_read(context_.environment.get_time());
+  if (!deferred_log_events_.empty()) rounds_.abort_early_round();
   rounds_.is_suspended() ? rounds_.resume_round() : dispatch_log_events();
   if (rounds_.is_suspended()) return yield_to_inputs();
   log_.apply_held_update();

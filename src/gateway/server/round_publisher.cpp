@@ -10,11 +10,15 @@ namespace {
 constexpr std::size_t max_first_frames_per_round = 512;
 // Between the end of a round and one that sends only first frames.
 constexpr Duration join_round_interval = 2ms;
+// An early round is suspended at this interval, to check for the awaited steps.
+constexpr Duration early_round_slice = 1ms;
 
 }  // namespace
 
 Instant RoundPublisher::get_deadline() const {
-  return std::min(get_join_round_time(), context_.feeds.scheduler.get_deadline());
+  const RoundScheduler& scheduler = context_.feeds.scheduler;
+  return std::min(
+      {get_join_round_time(), scheduler.get_deadline(), scheduler.get_early_deadline()});
 }
 
 void RoundPublisher::start_round(Instant now) {
@@ -23,10 +27,23 @@ void RoundPublisher::start_round(Instant now) {
 }
 
 void RoundPublisher::start_round_if_due(Instant now) {
-  if (now >= context_.feeds.scheduler.get_deadline()) return start_round(now);
-  if (now < get_join_round_time()) return;
-  prepare_round(std::nullopt, now);
+  RoundScheduler& scheduler = context_.feeds.scheduler;
+  if (now >= scheduler.get_deadline()) return start_round(now);
+  if (now >= scheduler.get_early_deadline()) {
+    prepare_round(scheduler.start_early_round(now), now);
+  } else if (now >= get_join_round_time()) {
+    prepare_round(std::nullopt, now);
+  } else {
+    return;
+  }
   send_frames(now);
+}
+
+void RoundPublisher::abort_early_round() {
+  if (!is_suspended() || !is_early_round()) return;
+  remaining_connections_.clear();
+  context_.feeds.scheduler.repeat_early_round();
+  finish_round();
 }
 
 void RoundPublisher::resume_round() { send_frames(context_.environment.get_time()); }
@@ -35,7 +52,8 @@ void RoundPublisher::send_frames(Instant now) {
   Environment& environment = context_.environment;
   context_.feeds.links.send_inputs();
   environment.flush_messages();
-  const Instant read_time = context_.feeds.links.get_urgent_read_time();
+  Instant read_time = context_.feeds.links.get_urgent_read_time();
+  if (is_early_round()) read_time = std::min(read_time, now + early_round_slice);
   for (; !remaining_connections_.empty(); remaining_connections_.pop_back()) {
     if (now >= read_time) return;
     if (remaining_connections_.size() > 1) {
@@ -77,10 +95,13 @@ void RoundPublisher::prepare_round(std::optional<Round> round, Instant now) {
                 remaining_connections_.size());
   round_ = std::move(round);
   start_time_ = now;
-  connections_.admit_joined_sessions(max_first_frames_per_round);
+  if (!round_ || round_->type == Round::Type::complete)
+    connections_.admit_joined_sessions(max_first_frames_per_round);
   context_.feeds.world.begin_round();
   connections_.visit_connections(ConnectionState::established, [&](PlayerConnection& connection) {
-    connection.find_session()->prepare_round();
+    PlayerSession& session = *connection.find_session();
+    if (round_ && !session.needs_round(*round_)) return;
+    session.prepare_round();
     remaining_connections_.push_back(&connection);
   });
   std::ranges::reverse(remaining_connections_);
@@ -90,7 +111,7 @@ void RoundPublisher::prepare_round(std::optional<Round> round, Instant now) {
 void RoundPublisher::finish_round() {
   const Instant end_time = context_.environment.get_time();
   join_round_time_ = end_time + join_round_interval;
-  if (!round_) return;
+  if (!round_ || round_->type != Round::Type::complete) return;
   has_finished_round_ = true;
   context_.feeds.scheduler.finish_round(end_time);
   if (round_->new_slot_count == 0) return;

@@ -20,6 +20,8 @@ class RoundPublisher {
   void start_round(Instant now);
   void start_round_if_due(Instant now);
   void resume_round();
+  // Ends a suspended early round, so that the steps that have arrived don't wait for it.
+  void abort_early_round();
   // Returns whether a round for all sessions has ended since the previous call.
   [[nodiscard]] bool take_finished_round() { return std::exchange(has_finished_round_, false); }
 
@@ -27,6 +29,7 @@ class RoundPublisher {
   void report_stages();
 
  private:
+  [[nodiscard]] bool is_early_round() const { return round_ && round_->type == Round::Type::early; }
   [[nodiscard]] Instant get_join_round_time() const;
   // Without `round` it sends only first frames.
   void prepare_round(std::optional<Round> round, Instant now);

@@ -1,5 +1,7 @@
 #include "gateway/view/base_layer.h"
 
+#include <boost/range/adaptor/reversed.hpp>
+
 #include "core/prefetch.h"
 
 namespace nimbara::gateway {
@@ -100,7 +102,8 @@ void BaseLayer::write_updates(const FrameScope& scope, const FramePlan& plan) {
 }
 
 void BaseLayer::add_new_near_tiles(const FrameScope& scope) {
-  for (const TileKey& key : table_.get_new_tile_keys()) {
+  for (const auto& [key, period] : boost::adaptors::reverse(table_.get_new_tiles())) {
+    if (scope.workspace.period - period >= scope.period_count) break;
     if (!is_near_tile(scope, key) || std::ranges::count(near_tiles_, key, &NearTile::key) > 0)
       continue;
     Tile* tile = table_.find_tile(key);

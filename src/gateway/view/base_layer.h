@@ -34,6 +34,7 @@ struct FrameScope {
   Vector3 center;                          // In view units.
   std::span<const ObjectIndex> own_group;  // Includes `viewer`.
   WithheldObjects withheld;
+  std::uint32_t period_count = 1;  // Since the view's previous near set.
 };
 
 struct ViewedTile {

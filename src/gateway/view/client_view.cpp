@@ -22,6 +22,8 @@ void ClientView::write_frame(ViewWorkspace& workspace, FramePlan plan, const Obj
                              const Object& viewer, std::string& bytes) {
   FrameScope scope = make_scope(workspace, viewer);
   scope.character = workspace.world.get_store().get_index(character);
+  scope.period_count = std::clamp(workspace.period - near_period_, 1U, max_period_count);
+  if (plan.has_near_set || plan.is_first_frame) near_period_ = workspace.period;
   freeze_outdated_copies(scope);
   ++workspace.frame_number;
   workspace.output.truncate_bytes(0);

@@ -46,6 +46,7 @@ class ClientView {
   Vector3 sent_center_;
   bool needs_viewpoint_ = true;  // With the next tile updates.
   float near_radius_ = 0;
+  std::uint32_t near_period_ = 0;      // Of the latest near set.
   std::vector<ObjectId> removed_ids_;  // WithheldObjects::removed_ids of the previous frame.
 };
 

@@ -42,8 +42,8 @@ std::span<const NearObject> NearSelector::select_objects(const ViewPolicy& polic
   std::size_t selected_count = 0;
   for (const NearObject object : std::span(objects_).first(object_count_)) {
     objects_[selected_count] = object;
-    selected_count +=
-        std::size_t{object.has_changed} & std::size_t{object.squared_distance <= limit};
+    selected_count += std::size_t{object.change_age < query.period_count} &
+                      std::size_t{object.squared_distance <= limit};
   }
   return std::span(objects_).first(selected_count);
 }
@@ -58,7 +58,7 @@ std::span<const NearObject> NearSelector::select_objects(const ViewPolicy& polic
           convert(y_field),
           convert(z_field),
           {.element = element,
-           .has_changed = state.has_changed_in(period_),
+           .change_age = static_cast<std::uint8_t>(state.get_change_age(period_)),
            .has_stepped = state.has_stepped_in(slot_),
            .has_links = state.has_links()}};
 }
@@ -71,7 +71,8 @@ const NearSelector::Grid& NearSelector::open_grid(Tile& tile) {
   const auto visit_changing_elements = [&](auto visit) {
     for (std::uint32_t element = 0; element < tile.states.size(); ++element) {
       const ElementState& state = tile.states[element];
-      if (!state.has_changed_in(period_) && !state.has_stepped_in(slot_)) continue;
+      if (state.get_change_age(period_) == max_period_count && !state.has_stepped_in(slot_))
+        continue;
       const std::size_t line =
           find_cell(static_cast<std::int32_t>(state[y_field]), tile.key.cell.y);
       visit(

@@ -14,8 +14,8 @@ struct NearObject {
   float squared_distance = 0;
   std::uint32_t tile_index = 0;  // In NearQuery::tiles.
   std::uint32_t element = 0;
-  bool has_changed = false;  // In the present period.
-  bool has_stepped = false;  // In the present slot.
+  std::uint8_t change_age = 0;  // In periods.
+  bool has_stepped = false;     // In the present slot.
   bool has_links = false;
 };
 
@@ -24,11 +24,12 @@ struct NearQuery {
   std::span<Tile* const> tiles;
   Vector3 center;
   std::size_t required_count = 0;
+  std::uint32_t period_count = 1;  // An object with a lower change_age has changed.
 };
 
 class NearSelector {
  public:
-  // `period` has the changes that no near set has had.
+  // `period` has the latest changes.
   void begin_round(Slot slot, std::uint32_t period);
   // Returns the changed objects up to the distance of the required number of objects that have
   // stepped, plus the margin. Those of a tile are adjacent. The result is valid until the next

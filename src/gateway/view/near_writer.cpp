@@ -30,7 +30,8 @@ void NearWriter::write_near_set(float& radius) {
   const GroupTable::GroupNumber own_number = groups.find_group_number(scope_.viewer);
   const TileLocation viewer = workspace_.world.get_tiles().get_location(scope_.viewer);
   const NearQuery query{workspace_.tiles, scope_.center,
-                        scope_.policy.near_object_count + scope_.own_group.size()};
+                        scope_.policy.near_object_count + scope_.own_group.size(),
+                        scope_.period_count};
   const std::span objects = workspace_.near_selector.select_objects(scope_.policy, query, radius);
   // Only a small near set is likely to have bases that no other view has loaded.
   for (const NearObject& object :

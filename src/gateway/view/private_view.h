@@ -52,6 +52,9 @@ class PrivateView {
       : world_(world), inspection_topic_(world.get_mirror()) {}
 
   void start_inspection(const proto::ToGateway::Inspect& request);
+  [[nodiscard]] bool has_unsent_pose(const Object& character) const {
+    return sent_tick_ != character.tick;
+  }
   [[nodiscard]] bool has_unsent_results(const Object& character) const {
     return character.data->input().last_action_sequence() > sent_action_sequence_;
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/codec/conversions.h"
 #include "protocol/codec/partition_map.h"
 
 namespace nimbara::gateway {
@@ -17,6 +18,9 @@ constexpr Duration straggler_timeout = 4ms;
 // gateway is free to relay the last inputs for the next step.
 constexpr int follow_up_delay_percent = 25;
 constexpr int follow_up_end_percent = 70;
+// Each early round encodes its tiles again, so it must save a noticeable wait.
+constexpr Duration early_round_interval = 2ms;
+constexpr int max_early_round_count = 3;
 constexpr std::size_t max_due_slot_count = 4;
 constexpr Duration lagging_round_interval = 150ms;
 // Of a slot. With longer rounds, a lag is taken for the gateway's own.
@@ -62,6 +66,11 @@ bool RoundScheduler::is_round_due_before(ShardId shard, const proto::BatchHeader
 void RoundScheduler::record_update(ShardId shard, const proto::FeedUpdate& update, Instant now) {
   ShardProgress& progress = shards_[shard];
   if (update.has_map()) install_map(update.map(), progress);
+  if (early_.count > 0 && update.batch().partition() != 0) {
+    const auto partition = progress.partitions.find(PartitionId{update.batch().partition()});
+    early_.has_other_batch |=
+        partition == progress.partitions.end() || !partition->second.is_awaited;
+  }
   // The round for an early step is that of the partition's step, which follows.
   if (is_step(update.batch()) && update.batch().type() != proto::BATCH_EARLY_STEP) {
     record_step(update.batch(), now, progress);
@@ -90,6 +99,8 @@ Round RoundScheduler::start_round(Instant now) {
     std::ranges::copy_if(unsent_slots_, std::back_inserter(round.due_slots),
                          [&](Slot slot) { return slot <= published_slot_; });
   }
+  round.has_only_awaited_steps =
+      !std::exchange(early_, {}).has_other_batch && round.due_slots.size() == 1;
   round_time_ = now;
   if (round.is_full || round.new_slot_count > 0) main_round_time_ = now;
   step_deadline_ = follow_up_deadline_ = Instant::max();
@@ -101,6 +112,7 @@ Round RoundScheduler::start_round(Instant now) {
     progress.has_unsent_step = false;
     for (auto& [id, partition] : progress.partitions) {
       partition.unsent_slot.reset();
+      partition.is_awaited = false;
       has_dilated_partition_ |= partition.clock_rate_permille != full_rate_permille;
     }
   }
@@ -109,6 +121,26 @@ Round RoundScheduler::start_round(Instant now) {
 
 void RoundScheduler::finish_round(Instant now) {
   if (round_time_ == main_round_time_) main_round_duration_ = now - round_time_;
+}
+
+Instant RoundScheduler::get_early_deadline() const {
+  if (!early_.has_work || early_.count == max_early_round_count || is_saturated_ ||
+      highest_slot_ != get_successor(published_slot_) || is_coalescing()) {
+    return Instant::max();
+  }
+  return std::max(first_step_time_, early_.start_time) + early_round_interval;
+}
+
+Round RoundScheduler::start_early_round(Instant now) {
+  early_ = {early_.count + 1, now, /*has_work=*/false, early_.has_other_batch};
+  Round round{.type = Round::Type::early, .slot = highest_slot_, .due_slots = {highest_slot_}};
+  for (const auto& [shard, progress] : shards_) {
+    for (const proto::PartitionMap::Partition& partition : progress.map.partitions()) {
+      if (progress.partitions.at(PartitionId{partition.id()}).is_awaited)
+        round.awaited_partitions.push_back({shard, from_proto(partition.area())});
+    }
+  }
+  return round;
 }
 
 std::uint32_t RoundScheduler::get_clock_rate_permille(ShardId shard, Vector3 position) const {
@@ -177,19 +209,18 @@ void RoundScheduler::update_step_deadline(Instant now) {
   const bool has_new_slot = highest_slot_ > published_slot_;
   int stepped_count = 0;
   int awaited_count = 0;
-  for (const auto& [shard, progress] : shards_) {
+  for (auto& [shard, progress] : shards_) {
     if (!progress.has_unsent_step && (progress.is_lagging || !has_new_slot)) continue;
     const Slot slot = progress.has_unsent_step ? progress.highest_slot : highest_slot_;
-    for (const auto& [id, partition] : progress.partitions) {
-      if (partition.last_slot >= slot) {
-        ++stepped_count;
-      } else if (partition.clock_rate_permille >= full_rate_permille &&
-                 is_slightly_behind(partition.last_slot, slot) &&
-                 (!has_new_slot || partition.late_steps.count() <= 1)) {
-        ++awaited_count;
-      }
+    for (auto& [id, partition] : progress.partitions) {
+      partition.is_awaited = partition.clock_rate_permille >= full_rate_permille &&
+                             is_slightly_behind(partition.last_slot, slot) &&
+                             (!has_new_slot || partition.late_steps.count() <= 1);
+      stepped_count += partition.last_slot >= slot ? 1 : 0;
+      awaited_count += partition.is_awaited ? 1 : 0;
     }
   }
+  early_.has_work = awaited_count > 0;
   if (!quorum_time_ && stepped_count >= 3 * awaited_count) quorum_time_ = now;
   const Instant wait_end_time =
       quorum_time_ ? *quorum_time_ + straggler_timeout : now + step_timeout;

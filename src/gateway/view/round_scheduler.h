@@ -1,4 +1,4 @@
-// Decides when the gateway sends frames. A round is one pass over the sessions.
+// Decides when the gateway sends frames.
 #pragma once
 
 #include <bitset>
@@ -8,19 +8,10 @@
 
 #include "core/geometry.h"
 #include "core/time.h"
+#include "gateway/view/round.h"
 #include "protocol/peer.pb.h"
 
 namespace nimbara::gateway {
-
-struct Round {
-  Slot slot{};  // The highest slot seen.
-  // The slots that began since the previous round, followed by those of late steps. Each selects a
-  // part of the objects outside the near set. Empty in a round for overdue actions.
-  std::vector<Slot> due_slots;
-  std::size_t new_slot_count = 0;
-  bool is_full = false;     // No step arrives, or many have coalesced, so every part is due.
-  Instant first_step_time;  // The earliest receipt of a step that this round sends.
-};
 
 class RoundScheduler {
  public:
@@ -34,6 +25,12 @@ class RoundScheduler {
   [[nodiscard]] Instant get_deadline() const;
   [[nodiscard]] Round start_round(Instant now);
   void finish_round(Instant now);
+
+  // While a slot's round waits for some partitions, early rounds serve the sessions far from them.
+  [[nodiscard]] Instant get_early_deadline() const;
+  [[nodiscard]] Round start_early_round(Instant now);
+  // The latest early round has left some of its sessions.
+  void repeat_early_round() { early_.has_work = true; }
   // The steps of a feed that the gateway lags behind start no round. If every feed lags, or rounds
   // take the time that the lagging one needs, rounds are rare: steps coalesce and it catches up.
   void set_lagging(ShardId shard, bool is_lagging) { shards_[shard].is_lagging = is_lagging; }
@@ -56,6 +53,7 @@ class RoundScheduler {
     std::uint32_t clock_rate_permille = full_rate_permille;
     std::optional<Slot> unsent_slot;  // Of the latest step or catch-up step.
     std::bitset<8> late_steps;        // Which of its latest steps were not worth a wait.
+    bool is_awaited = false;
   };
   struct ShardProgress {
     proto::PartitionMap map;
@@ -63,6 +61,13 @@ class RoundScheduler {
     Slot highest_slot{};
     bool has_unsent_step = false;
     bool is_lagging = false;
+  };
+  // The early rounds since the latest complete one.
+  struct EarlyRounds {
+    int count = 0;
+    Instant start_time;            // Of the latest.
+    bool has_work = false;         // A step has arrived since then, and others are awaited.
+    bool has_other_batch = false;  // A batch that was not awaited has followed the first.
   };
 
   void install_map(const proto::PartitionMap& map, ShardProgress& progress) const;
@@ -88,6 +93,7 @@ class RoundScheduler {
   // Of the latest round that was full or had a new slot.
   Instant main_round_time_;
   Duration main_round_duration_{};
+  EarlyRounds early_;
   bool is_saturated_ = false;
   bool has_dilated_partition_ = false;  // At the latest round.
 };

@@ -50,6 +50,8 @@ class ViewSubscription {
   }
   // Returns the ascending shards that may have objects of the view, the character's included.
   [[nodiscard]] std::span<const ShardId> get_shards() const { return shards_; }
+  // Returns whether the view may have objects that `shard` has in `area`.
+  [[nodiscard]] bool may_show_area(ShardId shard, const Rectangle& area) const;
 
  private:
   void replace_cells(const Pose& center);

@@ -13,7 +13,10 @@ struct ViewWorkspace {
   // Call it after MirroredWorld::begin_round. A round without `round` sends only first frames.
   void begin_round(const std::optional<Round>& round) {
     encoder.begin_round(round ? round->slot : Slot{});
-    if (round) near_selector.begin_round(round->slot, world.get_tiles().end_period());
+    if (round) {
+      period = world.get_tiles().end_period();
+      near_selector.begin_round(round->slot, period);
+    }
     divided_links = collect_divided_links(world);
     departed_roots = world.get_mirror().get_locator().list_departed_roots();
     std::erase_if(departed_roots, [&](ObjectIndex index) {
@@ -26,6 +29,7 @@ struct ViewWorkspace {
   MirroredWorld& world;
   TileEncoder encoder;
   NearSelector near_selector;
+  std::uint32_t period = 0;  // Of the latest changes.
   std::vector<DividedLink> divided_links;
   std::vector<ObjectIndex> departed_roots;  // Without a source, and in the tile of some view.
 
