@@ -81,9 +81,11 @@ bool TlsSession::encrypt_into(std::string_view plaintext, boost::beast::flat_buf
 }
 
 void TlsSession::prefetch_state() const {
-  constexpr std::size_t session_byte_count = 7'500;  // Just below sizeof(SSL) in OpenSSL 3.0.
+  // The parts of an SSL object that a record uses, in OpenSSL 3.0. Between them are the buffers and
+  // records of 31 further pipelines. With another layout the prefetch only gains less.
+  constexpr std::array<std::pair<int, int>, 3> ranges{{{0, 3'400}, {4'750, 4'900}, {7'300, 7'500}}};
   const auto* bytes = reinterpret_cast<const char*>(session_.get());
-  prefetch_range(bytes, bytes + session_byte_count);
+  for (const auto& [first, last] : ranges) prefetch_range(bytes + first, bytes + last);
 }
 
 const X509& TlsSession::get_peer_certificate() const {
