@@ -1,6 +1,7 @@
 #include "gateway/server/connection_table.h"
 
 #include "core/check.h"
+#include "core/prefetch.h"
 
 namespace nimbara::gateway {
 
@@ -33,6 +34,8 @@ bool ConnectionTable::handle_message(ConnectionId id, std::string_view bytes,
   const auto entry = records_.find(id);
   if (entry == records_.end()) return true;
   Record& record = *entry->second;
+  // The members that an input uses precede those of the frames.
+  prefetch_range(&record, reinterpret_cast<const char*>(&record) + sizeof record / 2);
   const Instant now = context_.environment.get_time();
   if (!record.connection.handle_message(bytes, accepts_only_inputs, now)) return false;
   update_state(record);
