@@ -9,7 +9,8 @@ endforeach()
 get_target_property(client_sources nimbara_client SOURCES)
 add_library(nimbara_c SHARED nimbara.cpp update_collector.cpp ${client_sources}
             ../../src/protocol/codec/client_rows.cpp ../../src/protocol/codec/conversions.cpp
-            ../../src/protocol/codec/state_patch.cpp ../../src/protocol/codec/view_sections.cpp)
+            ../../src/protocol/codec/posture.cpp ../../src/protocol/codec/state_patch.cpp
+            ../../src/protocol/codec/view_sections.cpp)
 include(private_schemas.cmake)
 target_include_directories(nimbara_c PRIVATE ../cpp)
 target_compile_options(nimbara_c PRIVATE -fno-semantic-interposition)

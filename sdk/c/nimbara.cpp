@@ -62,9 +62,9 @@ Vector3 encode_vector(double x, double y, double z, double units_per_meter) {
   return {encode(x), encode(y), encode(z)};
 }
 
-std::uint16_t encode_heading(double heading) {
-  if (!std::isfinite(heading)) throw std::runtime_error("the heading is not finite");
-  const double turns = std::fmod(heading / (2 * std::numbers::pi), 1);
+std::uint16_t encode_angle(double radians, const char* name) {
+  if (!std::isfinite(radians)) throw std::runtime_error(fmt::format("the {} is not finite", name));
+  const double turns = std::fmod(radians / (2 * std::numbers::pi), 1);
   return static_cast<std::uint16_t>(std::lround(turns * 65'536));
 }
 
@@ -123,11 +123,43 @@ int nimbara_get_displayed_pose(nimbara_client* client, uint64_t object, nimbara_
   });
 }
 
+int nimbara_set_posture(nimbara_client* client, const nimbara_posture* posture) {
+  return catch_errors([&] {
+    const auto& [pitch, roll, state, byte_count] = *require_pointer(posture, "posture");
+    if (byte_count > sizeof state) {
+      throw std::runtime_error(
+          fmt::format("animation_byte_count is {}; the limit is {}", byte_count, sizeof state));
+    }
+    nimbara::proto::Posture message;
+    message.set_pitch(nimbara::encode_angle(pitch, "pitch"));
+    message.set_roll(nimbara::encode_angle(roll, "roll"));
+    message.set_animation_state(std::data(state), byte_count);
+    require_pointer(client, "client")->socket.get_client().set_posture(message);
+    return 1;
+  });
+}
+
+int nimbara_get_posture(nimbara_client* client, uint64_t object, nimbara_posture* posture) {
+  return catch_errors([&] {
+    const nimbara::ObjectId id{object};
+    if (require_login(client).find_object(id) == nullptr)
+      throw std::runtime_error(fmt::format("object {} is not in view", object));
+    const nimbara::proto::Posture message = require_login(client).get_posture(id);
+    constexpr double radians_per_step = std::numbers::pi / 32'768;
+    *require_pointer(posture, "posture") = {
+        .pitch = message.pitch() * radians_per_step,
+        .roll = message.roll() * radians_per_step,
+        .animation_byte_count = message.animation_state().size()};
+    std::ranges::copy(message.animation_state(), std::begin(posture->animation_state));
+    return 1;
+  });
+}
+
 uint64_t nimbara_send_move(nimbara_client* client, double x, double y, double z, double heading) {
   return catch_errors([&] {
     return require_login(client).send_move(
         nimbara::encode_vector(x, y, z, nimbara::millimeters_per_meter),
-        nimbara::encode_heading(heading));
+        nimbara::encode_angle(heading, "heading"));
   });
 }
 
@@ -137,7 +169,7 @@ uint64_t nimbara_report_pose(nimbara_client* client, const nimbara_pose* pose, u
     return require_login(client).report_pose(
         {.instance = nimbara::InstanceId{instance},
          .position = nimbara::encode_vector(x, y, z, nimbara::quanta_per_meter),
-         .heading = nimbara::encode_heading(heading)});
+         .heading = nimbara::encode_angle(heading, "heading")});
   });
 }
 

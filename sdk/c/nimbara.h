@@ -30,6 +30,12 @@ typedef struct nimbara_ray {
   double direction_x, direction_y, direction_z; /* Of any length but 0. */
 } nimbara_ray;
 
+typedef struct nimbara_posture {
+  double pitch, roll; /* In radians. */
+  uint8_t animation_state[16];
+  size_t animation_byte_count;
+} nimbara_posture;
+
 typedef struct nimbara_object {
   uint64_t id;
   uint64_t tick;
@@ -97,6 +103,12 @@ void nimbara_destroy_client(nimbara_client* client);
 /* Sends the queued inputs and reads what has arrived. Call it every frame, and at least every
  * 500 ms. NULL on failure. */
 const nimbara_update* nimbara_poll(nimbara_client* client);
+
+/* Each later move and pose report carries `posture`. Returns 0 on failure. */
+int nimbara_set_posture(nimbara_client* client, const nimbara_posture* posture);
+/* Writes the posture that `object` had when it was last in the near set. Returns 0 unless the
+ * object is in view. */
+int nimbara_get_posture(nimbara_client* client, uint64_t object, nimbara_posture* posture);
 
 /* Writes the interpolated or extrapolated pose at which to draw `object` now, and unless `slot` is
  * NULL, the slot that the pose shows. Returns 0 unless the object is in view. */

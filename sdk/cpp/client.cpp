@@ -112,6 +112,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
   std::uint64_t send_new_move(proto::ToGateway::Move move) {
     check_login();
     move.set_sequence(++move_sequence_);
+    if (posture_) *move.mutable_posture() = to_proto(*posture_);
     move.set_jump_sequence(jump_sequence_ > private_state_.last_move_sequence ? jump_sequence_ : 0);
     latest_move_.resize(move.ByteSizeLong());
     move.SerializeWithCachedSizesToArray(latest_move_.data());
@@ -413,6 +414,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
   Slot slot_{};
   std::vector<ShardPosition> positions_;  // Of the latest frame.
 
+  std::optional<Posture> posture_;
   sdk::Interpolator interpolator_;
   sdk::CorrectionDetector correction_detector_;
   sdk::InputPacer move_pacer_{/*max_interval=*/200ms};
@@ -479,6 +481,19 @@ std::uint64_t Client::send_action(const proto::Action& action) {
 
 void Client::set_poll_interval(Duration interval) {
   session_->gateways_.set_poll_interval(interval);
+}
+
+void Client::set_posture(const proto::Posture& posture) {
+  if (posture.animation_state().size() > max_animation_state_byte_count) {
+    throw std::runtime_error(fmt::format("animation_state has {} bytes; the limit is {}",
+                                         posture.animation_state().size(),
+                                         max_animation_state_byte_count));
+  }
+  session_->posture_ = from_proto(posture);
+}
+
+proto::Posture Client::get_posture(ObjectId id) const {
+  return to_proto(session_->view_.get_posture(id));
 }
 
 void Client::repeat_move() { session_->send_latest_move(); }

@@ -72,6 +72,9 @@ class Client final : public Process {
   void inspect(ObjectId holder);
   // Jumps on a level, with a copy of the latest move. Returns its sequence. Requires is_logged_in.
   std::uint64_t send_jump();
+  // Each later move and pose report carries `posture`. Throws std::runtime_error if its
+  // animation_state exceeds 16 bytes.
+  void set_posture(const proto::Posture& posture);
   // Ends the session once the logout is saved, or after a timeout.
   void logout();
   // Closes the connections without a logout, as a crash of the player's machine would.
@@ -98,6 +101,8 @@ class Client final : public Process {
   // Interpolates or extrapolates an object to the present; empty unless it is in view. The first
   // call for an object returns its saved pose.
   [[nodiscard]] std::optional<DisplayedPose> get_displayed_pose(ObjectId id) const;
+  // Of a character in view, from when it was last in the near set. Otherwise all fields are 0.
+  [[nodiscard]] proto::Posture get_posture(ObjectId id) const;
   [[nodiscard]] const PrivateState& get_private_state() const;
   [[nodiscard]] const Inspection& get_inspection() const;
   // Steps per slot of the character's partition: 1 unless it is overloaded.

@@ -34,12 +34,30 @@ std::optional<std::string> ViewDecoder::apply_frame(const proto::Frame& frame,
     }
   }
   if (!table_.finish_frame(changes)) return "a frame both updates and removes an object";
+  if (!apply_postures(frame, changes)) return "the postures of a frame are malformed";
   if (!frame.has_welcome()) return std::nullopt;
   for (const ViewObject& object : previous_objects) {
     if (find_object(object.id) == nullptr) changes.removals.push_back(object.id);
   }
   changes.discarded_objects = std::move(previous_objects);
   return std::nullopt;
+}
+
+Posture ViewDecoder::get_posture(ObjectId id) const {
+  const auto entry = postures_.find(id);
+  return entry == postures_.end() ? Posture{} : entry->second;
+}
+
+bool ViewDecoder::apply_postures(const proto::Frame& frame, const ViewChanges& changes) {
+  if (frame.has_welcome()) postures_.clear();
+  for (const ObjectId id : changes.removals) postures_.erase(id);
+  VarintReader reader(frame.postures());
+  while (reader.get_remaining_byte_count() > 0) {
+    const ObjectId id{reader.read_varint()};
+    const Posture posture = read_posture(reader);
+    if (find_object(id) != nullptr) postures_[id] = posture;
+  }
+  return !reader.has_failed();
 }
 
 bool ViewDecoder::apply_section(SectionType type, std::uint32_t tile_number, VarintReader& reader,

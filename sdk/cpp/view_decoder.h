@@ -5,6 +5,7 @@
 #include <string>
 
 #include "protocol/client.pb.h"
+#include "protocol/codec/posture.h"
 #include "view_table.h"
 
 namespace nimbara::sdk {
@@ -20,9 +21,11 @@ class ViewDecoder {
 
   [[nodiscard]] std::span<const ViewObject> get_objects() const { return table_.get_objects(); }
   [[nodiscard]] const ViewObject* find_object(ObjectId id) const { return table_.find_object(id); }
+  [[nodiscard]] Posture get_posture(ObjectId id) const;
 
  private:
   // These return false for malformed input.
+  [[nodiscard]] bool apply_postures(const proto::Frame& frame, const ViewChanges& changes);
   [[nodiscard]] bool apply_section(SectionType type, std::uint32_t tile_number,
                                    VarintReader& reader, ViewChanges& changes);
   [[nodiscard]] bool apply_detachment(std::uint32_t tile_number, VarintReader& reader);
@@ -40,7 +43,8 @@ class ViewDecoder {
   bool decodes_only_own_group_;
   std::vector<ViewRecord> own_group_;
   ViewTable table_;
-  std::size_t packed_row_count_ = 0;  // Of the frame that is being decoded.
+  HashMap<ObjectId, Posture> postures_;  // Of objects in view.
+  std::size_t packed_row_count_ = 0;     // Of the frame that is being decoded.
 };
 
 }  // namespace nimbara::sdk

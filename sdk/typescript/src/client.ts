@@ -15,6 +15,7 @@ import type { Location, LocationInput, Pose, VectorInput } from "./geometry.js";
 import { Movement, type Steering } from "./movement.js";
 import { fetchLevel, formatLevelUrl, type Level } from "./level.js";
 import { type Details, parseState, type WorldObject } from "./objects.js";
+import type { Posture } from "./posture.js";
 import {
   type Inspection,
   Inspector,
@@ -269,6 +270,11 @@ export class Client extends Emitter<ClientEvents> {
   reportPose(pose: LocationInput): number {
     this.#getLogin();
     return this.#movement.reportPose(pose);
+  }
+
+  /** Each later move and pose report carries it. Throws RangeError if animationState exceeds 16 bytes. */
+  setPosture(posture: Partial<Posture>): void {
+    this.#movement.setPosture(posture);
   }
 
   /**

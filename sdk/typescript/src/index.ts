@@ -9,6 +9,7 @@ export type { Location, LocationInput, Pose, Rectangle, Vector3, VectorInput } f
 export type { Level } from "./level.js";
 export type { Steering } from "./movement.js";
 export type { Details, Item, WorldObject } from "./objects.js";
+export type { Posture } from "./posture.js";
 export type { Inspection, OfferedItem, PrivateState, TradeOffer, TradeSide } from "./private_state.js";
 export { SessionEndedError, type SessionEndReason } from "./session_end.js";
 export { type Fields, type LargeInteger, makeLargeInteger, type ObjectId, type Value } from "./values.js";

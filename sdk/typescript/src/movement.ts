@@ -15,6 +15,7 @@ import {
 } from "./geometry.js";
 import { MAX_DRIVING_SPEED } from "./interpolation.js";
 import type { WorldObject } from "./objects.js";
+import { encodePosture, type Posture } from "./posture.js";
 import { PREDICTION_HORIZON, Predictor, type Surroundings } from "./prediction.js";
 import type * as proto from "./protocol.js";
 import type { ObjectId } from "./values.js";
@@ -56,6 +57,7 @@ export class Movement {
   #headingSequence = 0; // Of the latest move that chose a heading.
   #jumpSequence = 0; // Of the latest move that requested a jump.
   #message?: MoveMessage;
+  #posture?: ReturnType<typeof encodePosture>;
   #repeatTimer?: ReturnType<typeof setTimeout>;
   #repeatMove = () => this.setVelocity({ x: 0, y: 0 }, undefined);
   #isStopped = false;
@@ -96,6 +98,12 @@ export class Movement {
     sendMove();
   }
 
+  setPosture(posture: Partial<Posture>): void {
+    const encoded = encodePosture(posture);
+    this.#isMoveReplaced ||= JSON.stringify(encoded) !== JSON.stringify(this.#posture);
+    this.#posture = encoded;
+  }
+
   /** Sends the latest move with a new sequence, and returns that. */
   repeatMove(): number {
     this.#repeatMove();
@@ -131,7 +139,7 @@ export class Movement {
     this.#pacer.recordSend(this.#sequence);
     this.#sendRequest({
       case: "move",
-      value: { ...this.#message, keepsHeading, jumpSequence, sequence: BigInt(this.#sequence) },
+      value: { ...this.#message, keepsHeading, posture: this.#posture, jumpSequence, sequence: BigInt(this.#sequence) },
     });
   }
 

@@ -1,6 +1,7 @@
 // The objects and items that a client sees.
 import { create, type DescMessage, fromBinary, type MessageShape } from "@bufbuild/protobuf";
 import { decodeLocation, type Location, type Pose, type Vector3 } from "./geometry.js";
+import type { Posture } from "./posture.js";
 import * as proto from "./protocol.js";
 import { decodeFields, type Fields, type ObjectId } from "./values.js";
 import { CHARACTER_TYPE_NAME, type Kind, type World } from "./world.js";
@@ -46,6 +47,8 @@ export interface WorldObject extends Readonly<Details>, Readonly<Pose> {
   readonly tick: number;
   /** Of the latest step, in m/s of game time. */
   readonly velocity: Readonly<Vector3>;
+  /** Of a character, from when it was last in the near set. */
+  readonly posture: Posture;
   readonly lastMoveSequence: number;
   readonly lastActionSequence: number;
   /** The objects that it is coupled to. */

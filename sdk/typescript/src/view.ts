@@ -2,6 +2,7 @@
 import { FULL_TURN } from "./geometry.js";
 import { Track, type UpdateTiming } from "./interpolation.js";
 import { decodeDetails, type Details, type WorldObject } from "./objects.js";
+import { decodePostures, DEFAULT_POSTURE } from "./posture.js";
 import * as proto from "./protocol.js";
 import { createEmptyState, type EncodedDetails, type ObjectState } from "./rows.js";
 import type { ObjectId } from "./values.js";
@@ -67,6 +68,10 @@ export class View {
       this.objects.delete(id);
     }
     for (const state of states) this.#applyState(state, world, changes);
+    for (const [id, posture] of decodePostures(frame.postures)) {
+      const entry = this.entries.get(id);
+      if (entry) entry.object.posture = posture;
+    }
     for (const { object } of this.#formerEntries.values()) changes.removed.push(object);
     this.#formerEntries.clear();
     for (const object of changes.removed) this.doors.delete(object);
@@ -89,6 +94,7 @@ export class View {
     const entry = shownEntry ?? this.#formerEntries.get(id) ?? createEntry(details, world);
     const { object, track } = entry;
     if (!shownEntry) {
+      object.posture = DEFAULT_POSTURE;
       this.#formerEntries.delete(id);
       this.entries.set(id, entry);
       this.objects.set(id, object);
@@ -129,7 +135,7 @@ export function createServiceCharacter(id: ObjectId, world: World): WorldObject 
 function createEntry(details: EncodedDetails, world: World): ViewEntry {
   const { id, kind, links, publicState } = details;
   const counters = { tick: 0, lastMoveSequence: 0, lastActionSequence: 0 };
-  const motion = { x: 0, y: 0, z: 0, heading: 0, velocity: { x: 0, y: 0, z: 0 } };
+  const motion = { x: 0, y: 0, z: 0, heading: 0, velocity: { x: 0, y: 0, z: 0 }, posture: DEFAULT_POSTURE };
   return {
     object: { id, ...motion, ...counters, links, ...decodeDetails(decodeKind(kind), publicState, world) },
     track: new Track(),

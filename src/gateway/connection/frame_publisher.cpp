@@ -159,7 +159,7 @@ void FramePublisher::send_frame(const FramePlan& plan, const Object& character,
     *frame.mutable_definition() = context_.definition.get_message();
   }
   positions_.forget_reached_positions();
-  view_.write_frame(scratch.workspace, plan, character, *viewpoint_, *frame.mutable_view());
+  view_.write_frame(scratch.workspace, plan, character, *viewpoint_, frame);
   if (plan.is_first_frame && !is_resumed_ && !context_.feeds.world.has_private_state(character))
     private_view_.write_lent_character(character, frame);
   private_view_.write_character(character, plan.is_throttled, frame);

@@ -79,6 +79,7 @@ void TileTable::record_moves(std::span<const ObjectIndex> indexes) {
     if (tile == nullptr) continue;
     const Object& object = store_.get_elements()[index];
     tile->states[element][move_sequence_field] = object.last_move_sequence;
+    has_postures_ = has_postures_ || object.posture != Posture{};
     if (object.last_move_sequence > UINT32_MAX) record_change(index);
   }
 }
@@ -200,6 +201,7 @@ void TileTable::place_object(ObjectIndex index) {
   if (!is_visible(object)) {
     return remove_object(index);
   }
+  has_postures_ = has_postures_ || object.posture != Posture{};
   const TileKey key = get_tile_key(object);
   if (placement.tile == nullptr || placement.tile->key != key || !update_member(index)) {
     if (Tile* previous = placement.tile) {

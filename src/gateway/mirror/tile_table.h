@@ -32,6 +32,8 @@ class TileTable {
 
   // The remaining methods, apart from release_tile, are valid during a round.
   [[nodiscard]] RoundNumber get_round_number() const { return round_number_; }
+  // Returns false until an object has had a posture other than the default.
+  [[nodiscard]] bool has_postures() const { return has_postures_; }
   [[nodiscard]] TileLocation get_location(ObjectIndex index) const {
     return {placements_[index].tile, placements_[index].element};
   }
@@ -92,6 +94,7 @@ class TileTable {
   RoundNumber round_number_ = 0;
   std::uint32_t period_ = 0;
   std::uint32_t last_version_ = 1;
+  bool has_postures_ = false;
 };
 
 }  // namespace nimbara::gateway

@@ -19,7 +19,7 @@ bool ClientView::has_withheld_group(ViewWorkspace& workspace, const Object& view
 }
 
 void ClientView::write_frame(ViewWorkspace& workspace, FramePlan plan, const Object& character,
-                             const Object& viewer, std::string& bytes) {
+                             const Object& viewer, proto::Frame& frame) {
   FrameScope scope = make_scope(workspace, viewer);
   scope.character = workspace.world.get_store().get_index(character);
   scope.period_count = std::clamp(workspace.period - near_period_, 1U, max_period_count);
@@ -47,7 +47,11 @@ void ClientView::write_frame(ViewWorkspace& workspace, FramePlan plan, const Obj
     if (plan.has_near_set) writer.write_near_set(near_radius_);
     writer.finish_section();
   }
-  bytes = workspace.output.get_bytes();
+  *frame.mutable_view() = workspace.output.get_bytes();
+  if ((plan.has_near_set || plan.is_first_frame) && workspace.world.get_tiles().has_postures()) {
+    posture_layer_.write_postures(scope, near_radius_ > 0 ? near_radius_ : policy_.near_radius,
+                                  sent_center_, *frame.mutable_postures());
+  }
 }
 
 FrameScope ClientView::make_scope(ViewWorkspace& workspace, const Object& viewer) {

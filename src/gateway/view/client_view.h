@@ -5,6 +5,7 @@
 #include <string>
 
 #include "gateway/view/own_group_layer.h"
+#include "gateway/view/posture_layer.h"
 
 namespace nimbara::gateway {
 
@@ -17,9 +18,9 @@ class ClientView {
   [[nodiscard]] std::size_t count_objects() const { return base_layer_.count_objects(); }
   // Returns whether a frame would withhold a group in range until its feeds agree.
   [[nodiscard]] bool has_withheld_group(ViewWorkspace& workspace, const Object& viewer);
-  // Sets `bytes` to Frame.view. A view may omit any number of rounds.
+  // Sets Frame.view and Frame.postures. A view may omit any number of rounds.
   void write_frame(ViewWorkspace& workspace, FramePlan plan, const Object& character,
-                   const Object& viewer, std::string& bytes);
+                   const Object& viewer, proto::Frame& frame);
 
  private:
   // Of the latest tile updates.
@@ -41,6 +42,7 @@ class ClientView {
   const FeedPositions& positions_;
   OwnGroupLayer own_group_layer_;
   BaseLayer base_layer_;
+  PostureLayer posture_layer_;
   ObjectIndex viewer_ = 0;  // Storage for the own group of a viewer without links.
   std::optional<UpdateOrigin> origin_;
   Vector3 sent_center_;

@@ -3,6 +3,7 @@
 
 #include "gateway/view/divided_groups.h"
 #include "gateway/view/near_selector.h"
+#include "gateway/view/posture_table.h"
 #include "gateway/view/tile_encoder.h"
 
 namespace nimbara::gateway {
@@ -17,6 +18,7 @@ struct ViewWorkspace {
       period = world.get_tiles().end_period();
       near_selector.begin_round(round->slot, period);
     }
+    postures.begin_round();
     divided_links = collect_divided_links(world);
     departed_roots = world.get_mirror().get_locator().list_departed_roots();
     std::erase_if(departed_roots, [&](ObjectIndex index) {
@@ -29,6 +31,7 @@ struct ViewWorkspace {
   MirroredWorld& world;
   TileEncoder encoder;
   NearSelector near_selector;
+  PostureTable postures{world};
   std::uint32_t period = 0;  // Of the latest changes.
   std::vector<DividedLink> divided_links;
   std::vector<ObjectIndex> departed_roots;  // Without a source, and in the tile of some view.

@@ -46,6 +46,19 @@ const cases = {
     });
   },
 
+  async "shows a posture to a near player"() {
+    const actor = await connectPlayer("actor");
+    const viewer = await connectPlayer("viewer");
+    assert.throws(() => actor.setPosture({ animationState: new Uint8Array(17) }), /17 bytes; the limit is 16/);
+    for (const pitch of [-Math.PI / 4, Math.PI / 2]) {
+      const posture = { pitch, roll: -pitch, animationState: Uint8Array.of(1, 2, 255) };
+      actor.setPosture(posture);
+      actor.move({ x: 0, y: 0 }, 0);
+      await waitUntil("the posture is shown", () => viewer.objects.get(actor.self.id)?.posture.pitch === pitch);
+      assert.deepEqual(viewer.objects.get(actor.self.id).posture, posture);
+    }
+  },
+
   async "stops at a closed door, as predicted, and passes an open one"() {
     const client = await connectPlayer("walker");
     const door = await createNearby(client, Kind.DOOR, 1);

@@ -1,5 +1,5 @@
 // Usage: c_motion_client GATEWAY TOKEN. Reports an unreachable pose, and prints its correction.
-// Then it walks east until the displayed pose advances between two frames.
+// Then it walks east until the displayed pose advances between two frames, and prints its posture.
 #include <chrono>
 #include <iostream>
 #include <memory>
@@ -23,6 +23,8 @@ int main(int argument_count, char** arguments) {
       if (event.type == NIMBARA_EVENT_LOGGED_IN) nimbara_report_pose(client.get(), &unreachable, 0);
       if (event.type != NIMBARA_EVENT_CORRECTION) continue;
       std::cout << "corrected to " << saved.x << ", " << saved.y << '\n';
+      const nimbara_posture posture{-0.5, 0.25, {7, 9}, 2};
+      nimbara_set_posture(client.get(), &posture);
       nimbara_send_move(client.get(), 5, 0, 0, 0);
     }
     nimbara_pose pose{};
@@ -30,6 +32,11 @@ int main(int argument_count, char** arguments) {
     if (nimbara_get_displayed_pose(client.get(), update->player.character, &pose, &slot) != 0 &&
         saved.x == previous_saved_x && pose.x > previous_x && slot > previous_slot) {
       std::cout << "interpolated\n";
+      nimbara_posture posture{};
+      nimbara_get_posture(client.get(), update->player.character, &posture);
+      std::cout.precision(2);
+      std::cout << "posture " << posture.pitch << ' ' << posture.roll << ' '
+                << posture.animation_byte_count << ' ' << int{posture.animation_state[1]} << '\n';
       return nimbara_get_displayed_pose(client.get(), 0, &pose, nullptr);
     }
     previous_saved_x = saved.x;

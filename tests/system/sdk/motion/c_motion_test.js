@@ -11,7 +11,7 @@ await test("the C client gets a correction, and interpolates", async () => {
     await city.start({ initOptions: ["--simulation-node-count", "1"] });
     const commandLine = [city.gateways[0], await city.createToken("ada")];
     const { stdout } = await promisify(execFile)(process.argv[2], commandLine, { timeout: 120_000 });
-    assert.match(stdout, /^corrected to (198|202), 200\ninterpolated\n$/);
+    assert.match(stdout, /^corrected to (198|202), 200\ninterpolated\nposture -0.5 0.25 2 9\n$/);
   } finally {
     await city.stop();
   }

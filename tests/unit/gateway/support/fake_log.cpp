@@ -310,6 +310,8 @@ void FakeLog::apply_input(const proto::Input& input) {
                            character.pose.velocity,
         .heading = input.move().heading(),
         .move_sequence_increase = input.move().sequence() - character.last_move_sequence};
+    if (input.move().has_posture())
+      rows_[character.id].posture = from_proto(input.move().posture());
   }
   if (input.has_move() || input.has_keep_alive()) return;
   edited_ids_.insert(character.id);
