@@ -17,8 +17,14 @@ constexpr double growth_cpu_share = 0.7;
 constexpr Duration growth_delay = 3s;  // Outlasts a burst of logins.
 // Below this share of sessions_per_thread, the mirror is the cost, which each thread would repeat.
 constexpr double min_occupancy = 0.125;
+// A round delays its last client by its duration. A thread for the sake of that latency needs free
+// CPUs, and enough sessions to pay for its feed.
+constexpr Duration growth_round_duration = 11ms;
+constexpr double min_round_cpu_share = 0.8;
+constexpr double min_occupancy_for_latency = 0.35;
 // The load of the remaining threads after a reduction is at most this.
 constexpr double reduced_cpu_share = 0.5;
+constexpr Duration reduced_round_duration = 8ms;
 constexpr double reduced_occupancy = 0.85;
 constexpr Duration reduction_delay = 30s;
 
@@ -58,14 +64,22 @@ void ThreadAreas::divide_keys(std::vector<std::uint64_t> keys, std::size_t threa
   std::ranges::sort(boundaries_);
 }
 
-void ThreadCountPlanner::record_load(std::size_t session_count, double max_cpu_share, Instant now) {
+void ThreadCountPlanner::record_load(std::size_t session_count, const ThreadLoad& load,
+                                     Instant now) {
   const double demand =
       static_cast<double>(session_count) / static_cast<double>(sessions_per_thread_);
   const auto count = static_cast<double>(thread_count_);
-  const bool is_busy = max_cpu_share > growth_cpu_share && demand >= min_occupancy * (count + 1);
-  const bool has_spare_thread = demand < reduced_occupancy * (count - 1) &&
-                                max_cpu_share * count < reduced_cpu_share * (count - 1);
-  growth_time_ = is_busy ? std::min(growth_time_, now + growth_delay) : Instant::max();
+  const bool is_busy = load.cpu_share > growth_cpu_share && demand >= min_occupancy * (count + 1);
+  const bool has_long_rounds = load.round_duration > growth_round_duration &&
+                               load.round_cpu_share >= min_round_cpu_share &&
+                               demand >= min_occupancy_for_latency * (count + 1);
+  const bool can_lengthen_rounds =
+      load.round_duration * count < reduced_round_duration * (count - 1) ||
+      demand < min_occupancy_for_latency * (count - 1);
+  const bool has_spare_thread = can_lengthen_rounds && demand < reduced_occupancy * (count - 1) &&
+                                load.cpu_share * count < reduced_cpu_share * (count - 1);
+  growth_time_ =
+      is_busy || has_long_rounds ? std::min(growth_time_, now + growth_delay) : Instant::max();
   reduction_time_ =
       has_spare_thread ? std::min(reduction_time_, now + reduction_delay) : Instant::max();
 

@@ -21,14 +21,21 @@ class ThreadAreas {
   std::vector<std::uint64_t> boundaries_;  // The lowest key of each thread but the first.
 };
 
+// Of the busiest thread in each respect.
+struct ThreadLoad {
+  double cpu_share = 0;
+  Duration round_duration{};   // Per slot.
+  double round_cpu_share = 1;  // The lowest one.
+};
+
 // Each thread has its own mirror and links, so the count is the lowest that the load allows.
 class ThreadCountPlanner {
  public:
   ThreadCountPlanner(std::size_t max_thread_count, std::size_t sessions_per_thread)
       : max_thread_count_(max_thread_count), sessions_per_thread_(sessions_per_thread) {}
 
-  // Call it a few times per second. `max_cpu_share` is that of the busiest thread.
-  void record_load(std::size_t session_count, double max_cpu_share, Instant now);
+  // Call it a few times per second.
+  void record_load(std::size_t session_count, const ThreadLoad& load, Instant now);
   [[nodiscard]] std::size_t get_thread_count() const { return thread_count_; }
 
  private:

@@ -201,7 +201,8 @@ void GatewayThread::send_reports(Instant now) {
   report.health = report_health();
   report.is_idle = connections_.count_connections() == 0 && !router_.has_arrivals() &&
                    !context_.logouts.has_logouts();
-  report.cpu_share = context_.load.delays.get_cpu_share();
+  report.thread_load = rounds_.take_load();
+  report.thread_load.cpu_share = context_.load.delays.get_cpu_share();
   report.session_count =
       connections_.count_connections() - connections_.count_connections(ConnectionState::inactive);
   report.directory = context_.load.advisor.get_directory();

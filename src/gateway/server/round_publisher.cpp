@@ -70,6 +70,15 @@ void RoundPublisher::send_frames(Instant now) {
   finish_round();
 }
 
+ThreadLoad RoundPublisher::take_load() {
+  const auto [duration, cpu_time, slot_count] = std::exchange(totals_, {});
+  // The share of a short round says little, because one preemption dominates it.
+  constexpr Duration min_significant_duration = 2ms;
+  if (duration <= slot_count * min_significant_duration || slot_count == 0) return {};
+  return {.round_duration = duration / slot_count,
+          .round_cpu_share = to_seconds(cpu_time) / to_seconds(duration)};
+}
+
 void RoundPublisher::report_stages() {
   proto::ToReplica message;
   *message.mutable_stage_report() = stage_timers_.take_report();
@@ -95,6 +104,7 @@ void RoundPublisher::prepare_round(std::optional<Round> round, Instant now) {
                 remaining_connections_.size());
   round_ = std::move(round);
   start_time_ = now;
+  start_cpu_time_ = context_.environment.get_cpu_time();
   if (!round_ || round_->type == Round::Type::complete)
     connections_.admit_joined_sessions(max_first_frames_per_round);
   context_.feeds.world.begin_round();
@@ -111,6 +121,11 @@ void RoundPublisher::prepare_round(std::optional<Round> round, Instant now) {
 void RoundPublisher::finish_round() {
   const Instant end_time = context_.environment.get_time();
   join_round_time_ = end_time + join_round_interval;
+  if (is_early_round() || (round_ && round_->new_slot_count > 0)) {
+    totals_.duration += end_time - start_time_;
+    totals_.cpu_time += context_.environment.get_cpu_time() - start_cpu_time_;
+    totals_.slot_count += is_early_round() ? 0 : 1;
+  }
   if (!round_ || round_->type != Round::Type::complete) return;
   has_finished_round_ = true;
   context_.feeds.scheduler.finish_round(end_time);

@@ -1,6 +1,7 @@
 // Runs the rounds: passes over the established sessions that send each at most one frame.
 #pragma once
 
+#include "gateway/balancing/thread_planner.h"
 #include "gateway/server/connection_table.h"
 #include "protocol/codec/stage_timers.h"
 
@@ -25,10 +26,18 @@ class RoundPublisher {
   // Returns whether a round for all sessions has ended since the previous call.
   [[nodiscard]] bool take_finished_round() { return std::exchange(has_finished_round_, false); }
 
+  // Describes the rounds since the previous call, without `cpu_share`.
+  [[nodiscard]] ThreadLoad take_load();
   // Sends the durations of the rounds since the previous call to the shards' leaders.
   void report_stages();
 
  private:
+  struct RoundTotals {
+    Duration duration{};
+    Duration cpu_time{};
+    int slot_count = 0;
+  };
+
   [[nodiscard]] bool is_early_round() const { return round_ && round_->type == Round::Type::early; }
   [[nodiscard]] Instant get_join_round_time() const;
   // Without `round` it sends only first frames.
@@ -41,6 +50,8 @@ class RoundPublisher {
   FrameScratch scratch_{context_.feeds.world};
   std::optional<Round> round_;
   Instant start_time_;
+  Duration start_cpu_time_{};
+  RoundTotals totals_;
   std::vector<PlayerConnection*> remaining_connections_;  // The last one is next.
   Instant join_round_time_;
   bool has_finished_round_ = false;

@@ -79,17 +79,23 @@ ThreadHealth ThreadCoordinator::combine_health(ThreadHealth health) const {
 
 void ThreadCoordinator::plan_thread_count(Instant now) {
   std::size_t session_count = 0;
-  double max_cpu_share = 0;
+  ThreadLoad load;
   for (const Thread& thread : threads_) {
     session_count += thread.report.session_count;
-    if (now - thread.report.time <= GatewayTiming::max_healthy_report_age)
-      max_cpu_share = std::max(max_cpu_share, thread.report.cpu_share);
+    if (now - thread.report.time > GatewayTiming::max_healthy_report_age) continue;
+    const ThreadLoad& other = thread.report.thread_load;
+    load = {std::max(load.cpu_share, other.cpu_share),
+            std::max(load.round_duration, other.round_duration),
+            std::min(load.round_cpu_share, other.round_cpu_share)};
   }
   const std::size_t former_count = planner_.get_thread_count();
-  planner_.record_load(session_count, max_cpu_share, now);
+  planner_.record_load(session_count, load, now);
   if (planner_.get_thread_count() == former_count) return;
-  spdlog::info("changing from {} to {} threads for {} sessions; the busiest uses {:.0f}% of a CPU",
-               former_count, planner_.get_thread_count(), session_count, 100 * max_cpu_share);
+  spdlog::info(
+      "changing from {} to {} threads for {} sessions; the busiest uses {:.0f}% of a CPU, and {} "
+      "ms per round",
+      former_count, planner_.get_thread_count(), session_count, 100 * load.cpu_share,
+      load.round_duration / 1ms);
 }
 
 void ThreadCoordinator::start_thread() {

@@ -24,7 +24,7 @@ struct ThreadReport {
   Instant time;
   ThreadHealth health;
   bool is_idle = false;  // It has no connection, and repeats no logout.
-  double cpu_share = 0;
+  ThreadLoad thread_load;
   std::size_t session_count = 0;
   std::vector<std::uint64_t> area_keys;  // Of the sessions that have one.
   LoadReport load;

@@ -142,6 +142,23 @@ TEST_F(GatewayThreadsTest, StartsAThreadForFewSessionsOnASlowCpu) {
   EXPECT_EQ(get_metric("gateway_threads"), 2);
 }
 
+// A round takes 16 ms, which is a third of a CPU.
+TEST_F(GatewayThreadsTest, StartsAThreadForLongRoundsOnlyOnFreeCpus) {
+  start_threaded_gateway();
+  log_in_crowds(crowd_size);
+  gateway_->cpu_share = 0.5;
+  gateway_->send_duration = 1ms;
+  cluster_.run_for(10s);
+  EXPECT_EQ(get_metric("gateway_threads"), 1);
+
+  gateway_->cpu_share = 1;
+  gateway_->send_duration = 2ms;
+  for (int count = 0; count < 15; ++count) {
+    cluster_.run_for(4s);
+    EXPECT_EQ(get_metric("gateway_threads"), 2);
+  }
+}
+
 TEST_F(GatewayThreadsTest, ConnectionLimitCoversAllThreads) {
   start_threaded_gateway({.max_connection_count = 2 * crowd_size});
   log_in_crowds();
