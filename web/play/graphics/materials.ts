@@ -27,7 +27,7 @@ const COMMON_SOURCE = `
 uniform vec3 sunDirection;
 varying vec4 vColor;
 varying vec4 vShadowAndFog;
-varying vec3 vShadedLight, vSunlight, vPosition;
+varying vec3 vShadedLight, vSunlight, vPosition, vNormal;
 varying vec2 vUv;
 
 void computeLight(vec3 normal, out vec3 shadedLight, out vec3 sunlight) {
@@ -69,7 +69,8 @@ void main() {
   vPosition = viewPosition.xyz;
   vShadowAndFog = vec4((shadowMatrix * worldPosition).xyz, -viewPosition.z / ${(0.95 * VIEW_DISTANCE).toFixed(1)});
   vUv = (mapTransform * vec3(uv, 1)).xy;
-  computeLight(normalize(mat3(transform) * localNormal), vShadedLight, vSunlight);
+  vNormal = normalize(mat3(transform) * localNormal);
+  computeLight(vNormal, vShadedLight, vSunlight);
 }`;
 
 const FRAGMENT_SOURCE = `${COMMON_SOURCE}
@@ -93,6 +94,9 @@ void main() {
 #ifdef IS_FLAT
   vec3 shadedLight, sunlight;
   computeLight(normalize(cross(dFdx(vPosition), dFdy(vPosition)) * mat3(viewMatrix)), shadedLight, sunlight);
+#elif defined(DOUBLE_SIDED)
+  vec3 shadedLight, sunlight;
+  computeLight(gl_FrontFacing ? vNormal : -vNormal, shadedLight, sunlight);
 #else
   vec3 shadedLight = vShadedLight, sunlight = vSunlight;
 #endif

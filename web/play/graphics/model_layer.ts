@@ -1,6 +1,6 @@
 // Selects the visible objects and trees and their level of detail, and fills the models' batches.
 import type { Pose } from "@nimbara/client";
-import { BoxGeometry, type Camera, CircleGeometry, Euler, Float32BufferAttribute, Frustum, Group, Matrix4, Mesh, MeshBasicMaterial, Quaternion, RingGeometry, Sphere, Vector3 } from "three";
+import { BoxGeometry, type Camera, CircleGeometry, Color, Euler, Float32BufferAttribute, Frustum, Group, Matrix4, Mesh, MeshBasicMaterial, Quaternion, RingGeometry, Sphere, Vector3 } from "three";
 import { OWN_COLOR } from "../appearance.js";
 import { findGround, type Solids } from "../physics/collider.js";
 import { type Figure, isPerson, isVehicle } from "./figures.js";
@@ -29,7 +29,7 @@ function createContactShadows(): ModelBatch {
 }
 
 function createMarker(color: string): Mesh {
-  return new Mesh(new RingGeometry(0.88, 1, 32).translate(0, 0, 0.06), new MeshBasicMaterial({ color }));
+  return new Mesh(new RingGeometry(0.88, 1, 32).translate(0, 0, 0.06), createMaterial({ color: new Color(color) }));
 }
 
 export class ModelLayer {
@@ -37,7 +37,7 @@ export class ModelLayer {
   readonly #batches: Batches;
   readonly #contactShadows = createContactShadows();
   readonly #markers = [createMarker(OWN_COLOR), createMarker("#58a6ff")];
-  readonly #tracer = new Mesh(new BoxGeometry(0.05, 0.05, 1).translate(0, 0, 0.5), new MeshBasicMaterial({ color: "#bfefff" }));
+  readonly #tracer = new Mesh(new BoxGeometry(0.05, 0.05, 1).translate(0, 0, 0.5), createMaterial({ color: new Color("#8fdcff") }));
   readonly #distances;
   readonly #camera: Camera;
   readonly #frustum = new Frustum();
@@ -52,7 +52,7 @@ export class ModelLayer {
     const material = createMaterial({ isModel: true, vertexColors: true });
     const fadingMaterial = createMaterial({ isModel: true, vertexColors: true, focus });
     const entries = Object.entries(createModels()).map(([name, geometry]) => {
-      const batch = new ModelBatch(geometry, name === "tree" || name === "shop" ? fadingMaterial : material);
+      const batch = new ModelBatch(geometry, ["tree", "shop", "doorFrame", "doorLeaf"].includes(name) ? fadingMaterial : material);
       batch.mesh.castShadow = isHighQuality || ["tree", "distantTree", "shop"].includes(name);
       this.group.add(batch.mesh);
       return [name, batch] as const;

@@ -87,6 +87,7 @@ export class Avatar {
   stopReporting(heading?: number): void {
     this.#state = "asleep";
     this.speed = 0;
+    this.#body.endFall();
     this.#client.move({ x: 0, y: 0 }, heading);
   }
 
@@ -135,7 +136,9 @@ export class Avatar {
   }
 
   #wakeBody(): boolean {
-    if (this.#state === "asleep" && this.#client.steering.maxSpeed > 0 && !this.#levelLoader.notice) {
+    const { self, steering } = this.#client;
+    // The server ends a fall that it has begun: a slower report of it would be corrected.
+    if (this.#state === "asleep" && steering.maxSpeed > 0 && self.velocity.z === 0 && !this.#levelLoader.notice) {
       this.#state = "awake";
       this.#acknowledgement.time = this.#time;
     }

@@ -27,9 +27,13 @@ export class Body {
     this.#verticalSpeed ??= Math.sqrt(2 * GRAVITY * JUMP_HEIGHT);
   }
 
+  endFall(): void {
+    this.#verticalSpeed = undefined;
+  }
+
   /** Moves for `duration` seconds at a horizontal velocity, and slides along what it hits. */
   advance(solids: Solids, velocityX: number, velocityY: number, duration: number): void {
-    if (this.climbRate !== undefined) this.#verticalSpeed = undefined;
+    if (this.climbRate !== undefined) this.endFall();
     const speed = Math.hypot(velocityX, velocityY, this.#verticalSpeed ?? 0);
     const substepCount = Math.max(1, Math.ceil((speed * duration) / MAX_SUBSTEP_LENGTH));
     const substepDuration = duration / substepCount;
