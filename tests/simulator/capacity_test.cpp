@@ -33,6 +33,23 @@ class CapacityTest : public testing::TestWithParam<std::uint64_t> {
     return city_.players[0].get_process().get_client().get_clock_rate();
   }
 
+  // Returns the lowest mean rate of a partition's steps after `start_index`.
+  [[nodiscard]] double measure_clock_rate(LogIndex start_index) const {
+    std::map<std::uint32_t, std::vector<std::uint64_t>> slots_by_partition;
+    for (const proto::DumpEntry& entry : city_.get_log().get_dump()) {
+      const proto::BatchHeader& header = entry.record().session_record().batch().header();
+      if (LogIndex{entry.index()} > start_index && header.slot() != 0 &&
+          header.type() == proto::BATCH_STEP)
+        slots_by_partition[header.partition()].push_back(header.slot());
+    }
+    double rate = 1;
+    for (const auto& [partition, slots] : slots_by_partition) {
+      rate = std::min(rate, static_cast<double>(slots.size()) /
+                                static_cast<double>(slots.back() - slots.front() + 1));
+    }
+    return rate;
+  }
+
   // Raises `cost` of all `hosts` until the busiest would need two CPUs for the healthy run's work.
   // Returns the report of the overload, and sets overloaded_clock_rate_.
   OpenLoopLoad::Report run_overload(const std::vector<SimulatedHost*>& hosts,
@@ -64,8 +81,9 @@ class CapacityTest : public testing::TestWithParam<std::uint64_t> {
 
     for (SimulatedHost* host : hosts)
       host->*cost = from_seconds(to_seconds(value) * 2 / utilization);
+    const LogIndex start_index = city_.get_log().get_last_index();
     OpenLoopLoad::Report report = load_->run_load(30s, action_interval);
-    overloaded_clock_rate_ = get_clock_rate();
+    overloaded_clock_rate_ = measure_clock_rate(start_index);
     RecordProperty("longest_wait_ms", static_cast<int>(report.longest_wait_s * 1'000));
     RecordProperty("clock_rate_percent", static_cast<int>(overloaded_clock_rate_ * 100));
     EXPECT_LE(report.longest_wait_s, 5);
@@ -95,6 +113,12 @@ TEST_P(CapacityTest, OverloadedLogSlowsTheClock) {
   const auto report = run_overload(hosts, &SimulatedHost::receive_duration);
   EXPECT_THAT(report.result_counts, testing::ElementsAre(testing::Key(proto::RESULT_OK)));
   EXPECT_LT(overloaded_clock_rate_, 0.9);
+}
+
+TEST_P(CapacityTest, OverloadedGatewaysServeEveryAction) {
+  const auto report = run_overload(city_.gateways, &SimulatedHost::receive_duration);
+  EXPECT_LT(overloaded_clock_rate_, 0.9);
+  EXPECT_THAT(report.result_counts, testing::ElementsAre(testing::Key(proto::RESULT_OK)));
 }
 
 TEST_P(CapacityTest, GatewaysWithCostlyFramesServeEveryAction) {

@@ -160,6 +160,18 @@ TEST_F(LongWorkTest, PlayersOfALargeTakeoverDoNotWaitForItsOtherObjects) {
   for (int payment_count = 0; payment_count < 5; ++payment_count) EXPECT_LT(measure_payment(), 5s);
 }
 
+TEST_F(LongWorkTest, NewLeaderDoesNotRepeatThePlayersOfAnIncompleteGrant) {
+  enlarge_containers(16'000);
+  start_city({.node_count = 2});
+  limit_node_downlinks(1'000'000);
+  city_->find_owner(alice_)->kill();
+  EXPECT_LT(measure_payment(), 1'200ms);
+  city_->find_leader()->host->request_shutdown();
+  EXPECT_LT(measure_payment(), 5s);
+  EXPECT_EQ(count_new_sessions(), 0U);
+  EXPECT_EQ(city_->get_object(bob_).data->balance(), 1'002);
+}
+
 TEST_F(LongWorkTest, OneNodeOnASlowLinkIsReplacedWithinFiveSecondsEachTimeItJoins) {
   enlarge_containers(8'000);
   start_city({.node_count = 2});

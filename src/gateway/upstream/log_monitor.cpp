@@ -57,7 +57,7 @@ void LogMonitor::record_update(Instant now) {
   if (!std::exchange(has_new_update_, true) && !is_probe_pending_) wait_start_time_ = now;
   if (now - std::max({probe_time_, answer_time_, receipt_time_}) < receipt_interval) return;
   receipt_time_ = now;
-  send_receipt_();
+  send_receipt_(now - wait_start_time_);
 }
 
 bool LogMonitor::is_lagging(Instant now) const {

@@ -14,7 +14,8 @@ class LogMonitor {
  public:
   // It calls `send_receipt` at intervals while updates arrive and a probe has no answer. Otherwise
   // the leader would take the missing probes for a broken link, and transfer its leadership.
-  LogMonitor(FeedSubscription& subscription, std::function<void()> send_receipt, Instant now)
+  LogMonitor(FeedSubscription& subscription, std::function<void(Duration)> send_receipt,
+             Instant now)
       : subscription_(subscription),
         send_receipt_(std::move(send_receipt)),
         answer_time_(now),
@@ -51,7 +52,7 @@ class LogMonitor {
   [[nodiscard]] Duration get_silence() const;
 
   FeedSubscription& subscription_;
-  std::function<void()> send_receipt_;
+  std::function<void(Duration)> send_receipt_;
   bool has_answer_ = false;
   bool is_leader_new_ = false;  // It has not answered yet.
   bool is_probe_pending_ = false;

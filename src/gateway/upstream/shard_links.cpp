@@ -30,9 +30,10 @@ Instant flush_inputs(ShardFeed& feed, Instant now) {
 
 }  // namespace
 
-void send_feed_receipt(Environment& environment, LogLink& link) {
+void send_feed_receipt(Environment& environment, LogLink& link, Duration wait) {
   proto::ToReplica message;
-  message.mutable_feed_receipt();
+  message.mutable_feed_receipt()->set_wait_ms(
+      static_cast<std::uint32_t>(std::min<Duration>(wait, 1h) / 1ms));
   link.send(message);
   environment.flush_messages();  // The backlog also delays the next poll.
 }

@@ -11,7 +11,7 @@
 
 namespace nimbara::gateway {
 
-void send_feed_receipt(Environment& environment, LogLink& link);
+void send_feed_receipt(Environment& environment, LogLink& link, Duration wait);
 
 struct ShardFeed : ShardLink {
   ShardFeed(Environment& environment, ShardId shard_id, const std::vector<std::string>& addresses,
@@ -19,7 +19,8 @@ struct ShardFeed : ShardLink {
       : ShardLink(environment, shard_id, addresses),
         subscription(link, minimum_index, term),
         monitor(
-            subscription, [this, &environment] { send_feed_receipt(environment, link); },
+            subscription,
+            [this, &environment](Duration wait) { send_feed_receipt(environment, link, wait); },
             environment.get_time()) {}
 
   // Returns whether the feed shows that a sealed group has yet to arrive. A link knows no imports

@@ -54,6 +54,11 @@ struct LogTiming {
   // long.
   Duration distance_onset = 6 * distance_request_interval;
 
+  // The clock slows if a gateway is this far behind the feed, and each other one has lagged within
+  // gateway_lag_memory.
+  Duration max_gateway_lag = 600ms;
+  Duration gateway_lag_memory = 1'500ms;
+
   // Returns the violated constraint, or an empty string.
   [[nodiscard]] constexpr std::string_view find_error() const {
     constexpr Duration max_stall = 5s;

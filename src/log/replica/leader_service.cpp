@@ -110,6 +110,7 @@ Instant LeaderService::poll() {
   const Instant delivery_deadline =
       std::min({growth_.poll(now), sessions_.poll(now), dispatcher_.poll(now)});
   router_.flush_inputs(now);
+  lag_monitor_.poll(now);
   if (now >= coordinator_.get_next_poll_time()) {
     for (const SessionId session : sessions_.collect_sending_sessions(environment_))
       coordinator_.handle_activity(session, proto::BusyNotice::ACTIVITY_SENDING);
@@ -158,6 +159,8 @@ void LeaderService::handle_heartbeat(const Request& request) {
   message.mutable_heartbeat_reply()->set_saved_sequence(
       to_number(sessions_.take_unreported_sequence(session)));
   message.mutable_heartbeat_reply()->set_world_time_us(proposer_.get_world_time_us(now));
+  message.mutable_heartbeat_reply()->set_are_gateways_overloaded(
+      lag_monitor_.are_gateways_overloaded());
   if (!sessions_.has_unsent_grants(session))
     message.mutable_heartbeat_reply()->set_granted_index(
         to_number(authority_.get_metadata().index));

@@ -3,6 +3,7 @@
 
 #include "coordinator/coordinator.h"
 #include "log/control/administration.h"
+#include "log/control/gateway_lag_monitor.h"
 #include "log/control/growth_monitor.h"
 #include "log/control/message_dispatcher.h"
 #include "log/directory/account_registry.h"
@@ -52,6 +53,7 @@ class LeaderService {
     return sessions_.get_quarantine();
   }
   [[nodiscard]] const StageTimers& get_stage_timers() const { return stage_timers_; }
+  [[nodiscard]] GatewayLagMonitor& get_lag_monitor() { return lag_monitor_; }
 
  private:
   void subscribe_components();
@@ -71,6 +73,7 @@ class LeaderService {
   DistrictService districts_;
   MessageDispatcher dispatcher_{authority_, sessions_, waker_, proposer_, districts_.get_locator()};
   GrowthMonitor growth_;
+  GatewayLagMonitor lag_monitor_;
   GatewayRegistry gateways_{authority_, peers_, environment_.get_time()};
   StageTimers stage_timers_;
   RecordSubscribers subscribers_;

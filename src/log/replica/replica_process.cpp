@@ -171,6 +171,7 @@ class ReplicaProcess::Implementation final : public RecordLog {
         service_deadline = environment_.get_time();
       }
     }
+    prepare_exit();
     return std::min({selector_deadline, peers_deadline, raft_deadline, service_deadline,
                      stream_server_.poll(), shutdown_deadline_.value_or(Instant::max())});
   }
@@ -257,18 +258,28 @@ class ReplicaProcess::Implementation final : public RecordLog {
     if (shutdown_deadline_) return;
     shutdown_deadline_ = environment_.get_time() + shutdown_timeout;
     selector_.suspend_candidacy();
-    checkpointer_.prepare_restart();
     is_awaiting_successor_ = node_.transfer_leadership();
   }
 
   // A former leader stays until its successor is elected, which may need its vote.
-  [[nodiscard]] bool is_finished() const {
-    if (!shutdown_deadline_) return false;
-    if (environment_.get_time() >= *shutdown_deadline_) return true;
+  [[nodiscard]] bool has_handed_over() const {
     const std::string& leader_address = node_.get_leader_address();
     const bool has_successor = !leader_address.empty() && leader_address != options_.address;
-    return committer_.is_idle() && !checkpointer_.is_checkpoint_in_progress() &&
-           (has_successor || !is_awaiting_successor_ || !peers_.has_connections());
+    return has_successor || !is_awaiting_successor_ || !peers_.has_connections();
+  }
+
+  // The copy of the state must not delay the transfer.
+  void prepare_exit() {
+    if (!shutdown_deadline_ || !has_handed_over() || std::exchange(is_exit_prepared_, true)) return;
+    checkpointer_.prepare_restart();
+    checkpointer_.advance_checkpoint();
+  }
+
+  [[nodiscard]] bool is_finished() const {
+    if (!shutdown_deadline_) return false;
+    return environment_.get_time() >= *shutdown_deadline_ ||
+           (is_exit_prepared_ && committer_.is_idle() &&
+            !checkpointer_.is_checkpoint_in_progress());
   }
 
   Environment& environment_;
@@ -286,6 +297,7 @@ class ReplicaProcess::Implementation final : public RecordLog {
   bool has_lost_proposal_ = false;  // Later ones are dropped too, until the service is told.
   std::optional<Instant> shutdown_deadline_;
   bool is_awaiting_successor_ = false;
+  bool is_exit_prepared_ = false;
   LogStreamServer stream_server_;
   ShardService service_;
 };

@@ -31,7 +31,7 @@ void StepWindow::remove_saved_steps(Sequence saved_sequence, Instant now) {
       late_save_time_ = now;
     } else if (send_time >= *late_save_time_) {
       late_save_time_ = now;
-      slot_count_per_step_ = max_slot_count_per_step;
+      throttle_steps();
     }
   }
 }

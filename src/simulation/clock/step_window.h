@@ -14,12 +14,14 @@ class StepWindow {
  public:
   void record_step(Sequence sequence, Instant now);
   void remove_saved_steps(Sequence saved_sequence, Instant now);
+  // Sets the lowest clock rate. Each timely step then raises it.
+  void throttle_steps() { slot_count_per_step_ = max_slot_count_per_step; }
   [[nodiscard]] bool is_full() const;
   // Returns the age of the oldest unsaved step.
   [[nodiscard]] Duration get_log_delay(Instant now) const {
     return steps_.empty() ? Duration{} : now - steps_.front().send_time;
   }
-  // Returns 1 unless the log is overloaded.
+  // Returns 1 unless the steps are throttled.
   [[nodiscard]] int get_slot_count_per_step() const { return slot_count_per_step_; }
 
  private:

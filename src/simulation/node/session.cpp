@@ -58,6 +58,7 @@ void Session::dispatch_message(proto::FromReplica& message) {
       break;
     case proto::FromReplica::kHeartbeatReply:
       context_.outbox.handle_saved(Sequence{message.heartbeat_reply().saved_sequence()});
+      context_.are_gateways_overloaded = message.heartbeat_reply().are_gateways_overloaded();
       edit_progress_.handle_heartbeat_reply(message.heartbeat_reply());
       break;
     case proto::FromReplica::kGrant:

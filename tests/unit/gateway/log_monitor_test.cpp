@@ -23,7 +23,7 @@ class LogMonitorTest : public testing::Test {
   LogLink link_{cluster_.add_host("gateway:1", Role::gateway), {"log:1"}};
   FeedSubscription subscription_{link_};
   Instant now_{1h};
-  LogMonitor monitor_{subscription_, [this] { ++receipt_count_; }, now_};
+  LogMonitor monitor_{subscription_, [this](Duration /*wait*/) { ++receipt_count_; }, now_};
   int receipt_count_ = 0;
 };
 

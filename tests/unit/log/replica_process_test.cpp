@@ -178,6 +178,32 @@ TEST(ReplicaProcessTest, ShutdownTransfersLeadershipWithoutElectionTimeout) {
   EXPECT_TRUE(cluster.save_accounts(5) && cluster.wait_for_agreement());
 }
 
+TEST(ReplicaProcessTest, ShutdownOfAllReplicasIsPromptAndLeavesNothingToReplay) {
+  ReplicaCluster cluster(4);
+  for (Replica& replica : cluster.replicas) {
+    replica.options.checkpoint_interval_byte_count =
+        ReplicaOptions{}.checkpoint_interval_byte_count;
+    replica.host->kill();
+    cluster.start_replica(replica);
+  }
+  ASSERT_TRUE(cluster.save_accounts(1'500) && cluster.wait_for_agreement());
+  const auto get_applied_index = [](const Replica& replica) {
+    return replica.get_process().get_authority().get_metadata().index;
+  };
+  const LogIndex saved_index = get_applied_index(*cluster.wait_for_leader());
+
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    for (Replica& replica : cluster.replicas) replica.host->request_shutdown();
+    cluster.simulation.run_for(100ms);
+    for (Replica& replica : cluster.replicas) {
+      ASSERT_FALSE(replica.host->is_running());
+      replica.host->restart();
+      EXPECT_GE(get_applied_index(replica), saved_index);
+    }
+    ASSERT_TRUE(cluster.wait_for_agreement());
+  }
+}
+
 TEST(ReplicaProcessTest, FullDiskStopsOnlyThatReplica) {
   ReplicaCluster cluster(5);
   ASSERT_TRUE(cluster.wait_for_agreement());
