@@ -65,6 +65,8 @@ The [manual](../docs) describes the present.
 - [Moving players off a slow simulation node](slow-nodes.md)
 - [How long shared machines stay slow](slow-episodes.md)
 - [Feedback loops under overload](overload-loops.md)
+- [Overload slows the clock](overload-control.md)
+- [Restarting every process, and losing a site](restarts-and-sites.md)
 
 ## Districts
 

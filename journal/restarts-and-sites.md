@@ -1,0 +1,39 @@
+# Restarting every process, and losing a site
+
+## A restart
+
+The festival's processes were killed and restarted three times, 12 s apart. The servers and the bots shared four CPUs of a busy machine.
+The stalls were 4.4, 4.9 and 5.2 s.
+
+| Part of the last stall | Duration | Change |
+|---|---|---|
+| Replay of 20,000 entries | 2.5 s | A checkpoint on `SIGTERM`. Entries also count toward the interval: 64 MiB of implied steps are several minutes of the festival. |
+| Wait for the former nodes | 1 s | A ready node with the same name ends it. |
+| Eight takeovers in turn | 0.6 s | Players are granted first. One record for all was not built. |
+
+With `SIGTERM`, and `SIGKILL` 0.3 s later, the same setup stalled for 2.8, 3.7 and 5.5 s while other tests ran on those CPUs. The
+replicas' start took longer each time, so they had probably not finished their checkpoints. The harness can't wait for an exit,
+and its checker takes the outage for a stall of a drain. `scenarios/stalls/restart_up.js` restarts `nimbara up` instead.
+
+| City, with 1,000 bots on the same four CPUs | Stalls |
+|---|---|
+| The demo, with 11,000 roots | 1,377, 1,345 and 1,335 ms |
+
+## A site
+
+In the simulator, the loss of the leader's site first took 3.3 s, although the election ended after 0.7 s.
+
+| Cause | Change |
+|---|---|
+| The new leader waited 1 s for the lost nodes. | It waits 270 ms after most nodes have attached. A node in a longer call at that moment now loses its session. |
+| Clients of the lost gateway waited 1.5 s for a stable log, and then 0.75 s more. | Neither applies after 0.9 s without any message. |
+
+With both it takes 1.3 to 1.5 s. They were not measured separately.
+
+A separate rule for placing the leader was rejected: the rule for slow leaders would move it back from a site whose majority is
+farther away. Both now use one delay. The distance counts only after 3 s, because the voters measure it at different times.
+
+## Moving from `up`
+
+Clients knew only the two gateways of `up`. Advice at a gateway's shutdown would leave them without a standby, so
+an undivided city now advises its clients of gateways on other hosts as soon as those exist.
