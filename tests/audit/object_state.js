@@ -49,6 +49,7 @@ export function flattenObject(message) {
     borrower: data.borrower ?? "0",
     login_epoch: Number(input.login_epoch ?? 0),
     login_nonce: input.login_nonce ?? "0",
+    ticket: Number(input.ticket ?? 0),
     last_action_sequence: Number(input.last_action_sequence ?? 0),
     results: (input.results ?? []).map(formatResult),
   };

@@ -204,6 +204,10 @@ export class ObjectTable {
       case "change_login": {
         // A lent character can log in, but not out.
         const character = fields.nonce ? this.touchObject(batch, fields.character) : change(fields.character);
+        const ticket = Number(fields.ticket ?? 0);
+        if (fields.nonce && character.login_nonce === "0" && ticket > 0 && ticket <= character.ticket)
+          this.observer.report("P14", `character ${character.id} logs in with the spent ticket ${ticket}`);
+        character.ticket = Math.max(character.ticket, ticket);
         character.login_epoch++;
         character.login_nonce = fields.nonce ?? "0";
         break;

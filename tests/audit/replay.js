@@ -43,6 +43,7 @@ export class Replay extends ObjectTable {
     return getOrInsert(this.#shards, this.shard, () => ({
       sessions: new Map(),
       nodeNames: new Map(), // By session.
+      playerSlots: new Map(), // The ticket, by character.
       lastSession: GENESIS_SESSION,
       movementExpander: new MovementExpander(),
     }));
@@ -69,7 +70,8 @@ export class Replay extends ObjectTable {
     if (record.create_world) this.#createWorld(record.create_world);
     if (record.fence_lost_records) this.#skipLostIds();
     if (record.open_session) this.#openSession(record.open_session);
-    if (record.claim_key && !record.claim_key.object) this.#registerCharacter(record.claim_key.key);
+    if (record.claim_key && !record.claim_key.object) this.#registerCharacter(record.claim_key);
+    if (record.change_player_slots) this.#changePlayerSlots(record.change_player_slots);
     if (record.change_definition) this.#changeDefinition(record.change_definition);
     if (record.recover_messages) this.#checkRoutes(record.recover_messages);
     const changedRoots = [...grants, ...departures];
@@ -88,7 +90,7 @@ export class Replay extends ObjectTable {
     for (const object of this.#placedObjects.splice(0)) this.crossings.checkMargin(object);
   }
 
-  checkCheckpoint({ objects = [], messages = [] }) {
+  checkCheckpoint({ objects = [], messages = [], player_slots = [] }) {
     const { report, count } = this.observer;
     count("checkpoint");
     const ownObjects = [...this.objects.values()].filter(
@@ -102,6 +104,9 @@ export class Replay extends ObjectTable {
       if (fields.length > 0)
         report("P3", `a checkpoint differs in ${fields} of object ${object.id}`);
     }
+    const { playerSlots } = this.#shardState;
+    if (player_slots.length !== playerSlots.size || player_slots.some(({ character, ticket }) => playerSlots.get(character) !== ticket))
+      report("P3", "a checkpoint has other player slots than the replay");
     // The replay does not route messages, so it knows only that they are in some shard.
     const isComplete = this.isDistricted || messages.length === this.messages.size;
     if (!isComplete || messages.some(({ id }) => !this.messages.has(id))) {
@@ -152,11 +157,22 @@ export class Replay extends ObjectTable {
     return object;
   }
 
-  #registerCharacter(unique_key) {
+  #registerCharacter(claim) {
     const { new_character, spawn_points } = this.definition;
     const counter = ++this.#lastCounter;
     const pose = spawn_points[counter % spawn_points.length];
-    this.#insertUnownedObject({ id: `${counter}`, pose, data: { ...new_character, unique_key } });
+    const data = { ...new_character, unique_key: claim.key };
+    for (const section of ["public_state", "controller_state"]) {
+      const parts = [data[section], claim[section]].map((text = "") => Buffer.from(text, "base64"));
+      data[section] = Buffer.concat(parts).toString("base64");
+    }
+    this.#insertUnownedObject({ id: `${counter}`, pose, data });
+  }
+
+  #changePlayerSlots({ released_characters = [], granted_slots = [] }) {
+    const { playerSlots } = this.#shardState;
+    for (const character of released_characters) playerSlots.delete(character);
+    for (const { character, ticket } of granted_slots) playerSlots.set(character, ticket);
   }
 
   // The scripted world places only roots.

@@ -42,6 +42,7 @@ proto::ShardState select_metadata(const proto::ShardState& checkpoint) {
   state.set_is_fenced(checkpoint.is_fenced());
   *state.mutable_recovery_ids() = checkpoint.recovery_ids();
   *state.mutable_remote_keys() = checkpoint.remote_keys();
+  *state.mutable_player_slots() = checkpoint.player_slots();
   *state.mutable_recovery_accounts() = checkpoint.recovery_accounts();
   *state.mutable_open_key_claims() = checkpoint.open_key_claims();
   *state.mutable_contested_key_claims() = checkpoint.contested_key_claims();
@@ -166,6 +167,11 @@ proto::ShardState CheckpointChecker::describe_metadata() const {
   for (const std::uint64_t claim : state_.shard->open_key_claims) state.add_open_key_claims(claim);
   for (const auto& claim : state_.shard->contested_key_claims)
     *state.add_contested_key_claims() = claim;
+  for (const auto& [character, slot] : state_.shard->player_slots) {
+    proto::PlayerSlot& saved = *state.add_player_slots();
+    saved.set_character(character);
+    saved.set_ticket(slot.ticket);
+  }
   for (const auto& [id, key] : state_.shard->remote_keys) {
     proto::ClaimKey& claim = *state.add_remote_keys();
     claim.set_key(key);

@@ -26,12 +26,15 @@ void KeyChecker::claim_key(const proto::ClaimKey& claim) {
       to_number(make_object_id(ShardId{definition.shard()}, {}, ++state_.shard->last_counter)));
   *character.mutable_data() = definition.new_character();
   character.mutable_data()->set_unique_key(claim.key());
+  *character.mutable_data()->mutable_public_state() += claim.public_state();
+  *character.mutable_data()->mutable_controller_state() += claim.controller_state();
   if (!definition.spawn_points().empty()) {
     *character.mutable_pose() = definition.spawn_points(
         static_cast<int>(state_.shard->last_counter % definition.spawn_points_size()));
   }
   versions_.begin_log_batch();
-  editor_.load_object(character);
+  const ObjectNumber number = editor_.load_object(character);
+  state_.objects[number].epoch = Epoch{1};
   versions_.finish_touched_objects();
 }
 

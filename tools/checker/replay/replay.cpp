@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "tools/checker/replay/slot_checker.h"
+
 namespace nimbara::bench {
 
 Replay::Replay(const proto::CreateWorld& expected_world, std::span<const proto::Status> final_reads,
@@ -101,6 +103,9 @@ void Replay::apply_record(const proto::DumpEntry& entry) {
     case proto::Record::kFinishReconciliation:
       state_.shard->is_fenced = false;
       state_.shard->last_record_index = state_.index;
+      break;
+    case proto::Record::kChangePlayerSlots:
+      change_player_slots(record.change_player_slots(), state_);
       break;
     case proto::Record::kClaimKey:
       keys_.claim_key(record.claim_key());

@@ -118,6 +118,11 @@ struct ReplayedShard {
   std::map<std::pair<ShardId, std::uint64_t>, proto::ForwardedMessage> forwarded_messages;
   std::map<ObjectId, proto::Tombstone> tombstones;
   std::map<ObjectId, std::string> remote_keys;
+  struct PlayerSlot {
+    std::uint64_t ticket = 0;
+    bool is_used = false;  // By a login in this shard.
+  };
+  std::map<std::uint64_t, PlayerSlot> player_slots;  // By character.
   std::set<std::uint64_t> open_key_claims;
   std::vector<proto::KeyClaimNotice> contested_key_claims;
   std::vector<std::uint64_t> recovery_accounts;

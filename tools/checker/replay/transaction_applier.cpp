@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "tools/checker/replay/attack_checker.h"
+#include "tools/checker/replay/slot_checker.h"
 
 namespace nimbara::bench {
 
@@ -87,6 +88,7 @@ void TransactionApplier::apply_operation(const proto::Operation& operation) {
       SavedDetails& character = operation.change_login().nonce() != 0 ? editor_.touch_object(id)
                                                                       : editor_.edit_object(id);
       auto& input = *character.data.mutable_input();
+      use_ticket(operation.change_login(), input, state_);
       input.set_login_epoch(input.login_epoch() + 1);
       return input.set_login_nonce(operation.change_login().nonce());
     }
