@@ -45,7 +45,9 @@
 ---@field is_open boolean Of a door. Writable.
 ---@field is_locked boolean Writable.
 ---@field lock_name string Its lock, or the lock that an item is a key of. Writable.
----@field account string? The account name of a character.
+---@field account string? The account name of a character's user.
+---@field character_number integer? From 1, in the order in which the user has created them.
+---@field is_deleted boolean Of a character that its user has deleted.
 ---@field is_online boolean Of a character.
 ---@field is_frozen boolean A frozen object stops its group, and a frozen character can't act. Writable.
 ---@field health integer Of a character or an NPC.
@@ -161,6 +163,15 @@ function nimbara.before_action(name, handler) end
 ---@param name string
 ---@param handler fun(actor: Object, action: BuiltInAction)
 function nimbara.after_action(name, handler) end
+
+---Runs in the transaction of a player's login, with every claim of its token. `nimbara.refuse` with
+---a text refuses the login, and so does an error.
+---@param handler fun(character: Object, claims: table<string, any>)
+function nimbara.before_login(handler) end
+
+---Like `before_login`, when a user deletes an offline character.
+---@param handler fun(character: Object, claims: table<string, any>)
+function nimbara.before_character_delete(handler) end
 
 ---@param handler fun(character: Object)
 function nimbara.on_login(handler) end
@@ -451,6 +462,21 @@ function nimbara.change_health(character, amount, cause) end
 ---@param channel string
 ---@param is_member boolean
 function nimbara.set_channel_membership(character, channel, is_member) end
+
+---Logs a character out, after this transaction. Like the next two, it sends a staff command.
+---@param character Object
+---@param reason string The player sees it.
+function nimbara.kick_character(character, reason) end
+
+---Bans every character of the user. A longer ban stays as it is.
+---@param character Object
+---@param reason string
+---@param duration_s? number By default 100 years.
+function nimbara.ban_user(character, reason, duration_s) end
+
+---@param character Object
+---@param reason string
+function nimbara.unban_user(character, reason) end
 
 ---Delivers a message exactly once, also to an offline or distant target, which stays where it is.
 ---@param sender Object

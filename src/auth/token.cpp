@@ -17,6 +17,7 @@ constexpr std::size_t max_account_byte_count =
 constexpr double max_expiry_s = 9e9;  // WallTime overflows at 9.2e9.
 // Many libraries set 'nbf' to the present time of the issuer's clock.
 constexpr Duration max_issuer_clock_lead = 10s;
+constexpr double max_priority = 1e9;
 constexpr const char* token_audience = "nimbara";
 
 // The library's Base64 decoder reads outside its table for any other byte.
@@ -35,9 +36,8 @@ bool has_valid_signature(std::string_view token, const std::string& secret) {
          CRYPTO_memcmp(signature.data(), expected.data(), expected.size()) == 0;
 }
 
-// Throws if `text` is not JSON in Base64url.
-nlohmann::json decode_json(std::string_view text) {
-  return nlohmann::json::parse(jwt::base64_uri_decode(text.data(), text.size()));
+std::string decode_base64(std::string_view text) {
+  return jwt::base64_uri_decode(text.data(), text.size());
 }
 
 // RFC 7519, section 4.1.3: the claim is optional, and is one audience or an array of them.
@@ -48,7 +48,9 @@ bool has_own_audience(const nlohmann::json& claims) {
   return audience->is_array() ? std::ranges::any_of(*audience, is_own) : is_own(*audience);
 }
 
-TokenVerdict read_claims(const nlohmann::json& claims, std::optional<WallTime> now) {
+// Throws if `json` is malformed.
+TokenVerdict read_claims(std::string json, std::optional<WallTime> now) {
+  const auto claims = nlohmann::json::parse(json);
   const auto subject = claims.find("sub");
   if (subject == claims.end() || !subject->is_string()) {
     return TokenError{"the token has no string claim 'sub'"};
@@ -58,6 +60,8 @@ TokenVerdict read_claims(const nlohmann::json& claims, std::optional<WallTime> n
     return TokenError{fmt::format("claim 'sub' has {} bytes; the range is 1 to {}", account.size(),
                                   max_account_byte_count)};
   }
+  if (account.find(character_number_separator) != std::string::npos)
+    return TokenError{"claim 'sub' has the reserved character U+001F"};
   if (!has_own_audience(claims)) {
     return TokenError{fmt::format("claim 'aud' is present and lacks \"{}\"", token_audience)};
   }
@@ -82,14 +86,28 @@ TokenVerdict read_claims(const nlohmann::json& claims, std::optional<WallTime> n
     const auto flag = claims.find(name);
     return flag != claims.end() && *flag == true;
   };
-  return TokenClaims{account, expiry_time, has_flag("privileged") || has_flag("service"),
-                     has_flag("service")};
+  // An issuer may have had another use for the name, so any other type counts as 0.
+  const auto priority = claims.find("priority");
+  const double number =
+      priority != claims.end() && priority->is_number() ? priority->get<double>() : 0;
+  return TokenClaims{account,
+                     expiry_time,
+                     has_flag("privileged") || has_flag("service"),
+                     has_flag("service"),
+                     static_cast<std::int32_t>(std::clamp(number, -max_priority, max_priority)),
+                     std::move(json)};
 }
 
 }  // namespace
 
 std::string sign_token(const TokenClaims& claims, const std::string& secret) {
   jwt::jwt_object token{jwt::params::algorithm("HS256"), jwt::params::secret(secret)};
+  const auto other_claims = nlohmann::json::parse(claims.json.empty() ? "{}" : claims.json, nullptr,
+                                                  /*allow_exceptions=*/false);
+  if (!other_claims.is_object())
+    throw std::runtime_error("the further claims are not a JSON object: " + claims.json);
+  for (const auto& [name, value] : other_claims.items()) token.add_claim(name, value);
+  if (claims.priority != 0) token.add_claim("priority", claims.priority);
   token.add_claim("sub", claims.account).add_claim("exp", claims.expiry_time);
   if (claims.is_privileged) token.add_claim("privileged", true);
   if (claims.is_service) token.add_claim("service", true);
@@ -111,13 +129,14 @@ TokenVerdict verify_token(std::string_view token, const std::string& secret,
   try {
     // jwt::decode would refuse any `typ` but "JWT", such as the "at+jwt" of RFC 9068.
     const std::size_t header_size = token.find('.');
-    const nlohmann::json header = decode_json(token.substr(0, header_size));
+    const auto header = nlohmann::json::parse(decode_base64(token.substr(0, header_size)));
     if (header.at("alg") != "HS256") return TokenError{"the token's algorithm is not HS256"};
     // RFC 7515, section 4.1.11: a recipient must implement each extension that `crit` lists.
     if (header.contains("crit")) {
       return TokenError{"the token's header has 'crit', but no extension is supported"};
     }
-    return read_claims(decode_json(token.substr(0, token.rfind('.')).substr(header_size + 1)), now);
+    return read_claims(decode_base64(token.substr(0, token.rfind('.')).substr(header_size + 1)),
+                       now);
   } catch (const std::exception& error) {
     return TokenError{fmt::format("the token is malformed: {}", error.what())};
   }

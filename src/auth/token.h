@@ -17,6 +17,9 @@ struct TokenClaims {
   WallTime expiry_time;        // "exp", in whole seconds; required.
   bool is_privileged = false;  // "privileged": permits teleport and the other privileged actions.
   bool is_service = false;     // "service": a privileged login whose character is never visible.
+  std::int32_t priority = 0;   // "priority": logins with a higher one precede in the queue.
+  // Every claim, as a JSON object. In sign_token it may be empty, and has only further claims.
+  std::string json{};
 };
 
 struct TokenError {

@@ -24,6 +24,18 @@ constexpr double max_view_radius_m = 5'000;
 constexpr std::size_t max_world_name_byte_count = 128;
 constexpr std::size_t max_level_path_byte_count = 1'024;
 
+void read_player_limits(Section& section, proto::PlayerLimits& limits) {
+  constexpr std::int64_t max_character_count = 16;
+  limits.set_max_player_count(section.read_integer("max_player_count", {1, 1'000'000}).value_or(0));
+  limits.set_max_character_count(
+      section.read_integer("max_character_count", {1, max_character_count}).value_or(1));
+  limits.set_max_online_character_count(
+      section.read_integer("max_online_character_count", {1, limits.max_character_count()})
+          .value_or(1));
+  limits.set_deletion_cooldown_s(static_cast<std::uint32_t>(
+      3'600 * section.read_number("deletion_cooldown_hours", {0, 8'760}).value_or(24)));
+}
+
 void read_view(Section& section, proto::ViewContract& view) {
   constexpr Range<double> radius_range{1, max_view_radius_m};
   constexpr Range<std::int64_t> interval_range{1, 1'000};
@@ -142,6 +154,9 @@ class WorldParser {
       world_.content.set_max_rewind_ms(*rewind_ms);
     world_.content.set_is_allowlist_required(
         root.read_boolean("is_allowlist_required").value_or(false));
+    root.visit_table("players", [&](Section& players) {
+      read_player_limits(players, *definition.mutable_player_limits());
+    });
     visit_settings("view", [&](Section& view) { read_view(view, *definition.mutable_view()); });
     visit_named_tables("channels", [&](Section& section) {
       proto::Content::Channel& channel = *world_.content.add_channels();

@@ -17,11 +17,22 @@ void set_guest_name(Transaction& transaction, const Object& character) {
   transaction.set_state(character.id, state);
 }
 
+void end_login(Transaction& transaction, std::uint64_t ticket) {
+  const ObjectId id = transaction.get_actor_id();
+  remove_couplings(transaction, id);
+  Pose pose = transaction.get_actor().pose;
+  pose.velocity = {};
+  transaction.set_pose(id, pose,
+                       encode_body_motion(get_packed_body(transaction.get_actor().motion_state)));
+  transaction.set_layers(id, proto::LAYER_NONE);
+  transaction.change_login(0, ticket);
+}
+
 }  // namespace
 
-void log_in(Transaction& transaction, std::uint64_t nonce, bool is_service) {
+void log_in(Transaction& transaction, std::uint64_t nonce, bool is_service, std::uint64_t ticket) {
   const Object character = transaction.get_actor();
-  transaction.change_login(nonce);
+  transaction.change_login(nonce, ticket);
   if (character.is_lent()) return;  // It is online already.
   // Even an unchanged pose: the log needs it for area events if `on_login` teleports.
   transaction.set_pose(
@@ -35,15 +46,29 @@ void log_in(Transaction& transaction, std::uint64_t nonce, bool is_service) {
   transaction.set_state(character.id, state);
 }
 
-void log_out(Transaction& transaction) {
-  const ObjectId id = transaction.get_actor_id();
-  remove_couplings(transaction, id);
-  Pose pose = transaction.get_actor().pose;
-  pose.velocity = {};
-  transaction.set_pose(id, pose,
-                       encode_body_motion(get_packed_body(transaction.get_actor().motion_state)));
-  transaction.set_layers(id, proto::LAYER_NONE);
-  transaction.change_login(0);
+void log_out(Transaction& transaction) { end_login(transaction, /*ticket=*/0); }
+
+void replace_login(Transaction& transaction, std::uint64_t ticket) {
+  const Object character = transaction.get_actor();
+  proto::ControllerState state = get_controller_state(*character.data);
+  state.mutable_user()->set_replaced_login_epoch(character.data->input().login_epoch());
+  transaction.set_state(character.id, state);
+  end_login(transaction, ticket);
+}
+
+void fence_login(Transaction& transaction) {
+  transaction.get_actor().data->input().login_nonce() != 0 ? log_out(transaction)
+                                                           : transaction.change_login(0);
+}
+
+void refuse_login(Transaction& transaction, std::uint64_t nonce, std::uint64_t ticket,
+                  const std::string& reason) {
+  const Object character = transaction.get_actor();
+  proto::ControllerState state = get_controller_state(*character.data);
+  state.mutable_user()->set_refused_nonce(nonce);
+  state.mutable_user()->set_refusal_reason(reason);
+  transaction.set_state(character.id, state);
+  if (is_logged_out(character) && ticket != 0) transaction.change_login(0, ticket);
 }
 
 }  // namespace nimbara::game

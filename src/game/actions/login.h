@@ -10,8 +10,16 @@ namespace nimbara::game {
 }
 
 // Fences any earlier login and makes the character visible, unless it is a service character.
-void log_in(Transaction& transaction, std::uint64_t nonce, bool is_service = false);
+void log_in(Transaction& transaction, std::uint64_t nonce, bool is_service = false,
+            std::uint64_t ticket = 0);
 // Releases the character's couplings, stops it and hides it.
 void log_out(Transaction& transaction);
+// Logs the character out in favour of another one of its user.
+void replace_login(Transaction& transaction, std::uint64_t ticket);
+// Logs the character out. Even if it is offline, a login that a gateway has sent no longer applies.
+void fence_login(Transaction& transaction);
+// Saves `reason` for the gateway. An earlier login continues.
+void refuse_login(Transaction& transaction, std::uint64_t nonce, std::uint64_t ticket,
+                  const std::string& reason);
 
 }  // namespace nimbara::game

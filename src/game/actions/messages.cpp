@@ -3,6 +3,7 @@
 #include "game/actions/combat.h"
 #include "game/actions/health.h"
 #include "game/actions/staff.h"
+#include "game/actions/users.h"
 #include "game/transaction/objects.h"
 
 namespace nimbara::game {
@@ -21,10 +22,19 @@ void apply_payload(Transaction& transaction, const proto::Message& message,
         payload.staff().is_delivery() ? proto::RESULT_REFUSED : proto::RESULT_UNKNOWN_TARGET);
   } else if (payload.has_staff()) {
     execute_command(transaction, payload.staff());
-  } else if (payload.has_health_change() && !message.is_returned()) {
+  } else if (message.is_returned() || payload.has_script()) {
+    return;
+  } else if (payload.has_health_change()) {
     change_health(transaction, transaction.get_actor_id(), payload.health_change().amount(),
                   ObjectId{message.sender()},
                   require_hit(transaction, payload.health_change(), path));
+  } else if (payload.has_access_subscription()) {
+    accept_access_subscription(transaction, ObjectId{message.sender()});
+  } else if (payload.has_access_copy()) {
+    apply_access_copy(transaction, payload.access_copy());
+  } else {
+    require(!is_deleted(get_controller_state(*transaction.get_actor().data).user()),
+            proto::RESULT_UNKNOWN_TARGET);
   }
 }
 

@@ -6,6 +6,7 @@
 #include "game/actions/item_actions.h"
 #include "game/actions/login.h"
 #include "game/actions/privileged_actions.h"
+#include "game/actions/users.h"
 #include "game/items/returned_goods.h"
 #include "game/transaction/events.h"
 #include "game/transaction/objects.h"
@@ -101,8 +102,6 @@ void spectate_character(Transaction& transaction, ObjectId target) {
   transaction.set_state(transaction.get_actor_id(), state);
 }
 
-// A ban raises the login epoch even of an offline character. That fences a login whose gateway has
-// yet to see the ban.
 void change_access(Transaction& transaction, const Command& command) {
   const Object character = transaction.get_actor();
   const proto::InputState& input = character.data->input();
@@ -116,8 +115,8 @@ void change_access(Transaction& transaction, const Command& command) {
     apply_access_command(command, access);
   }
   transaction.set_state(character.id, state);
-  if (!command.has_kick() && !command.has_ban()) return;
-  input.login_nonce() != 0 ? log_out(transaction) : transaction.change_login(0);
+  if (!command.has_kick()) publish_access(transaction);
+  if (command.has_kick() || command.has_ban()) fence_login(transaction);
 }
 
 void set_frozen(Transaction& transaction, bool is_frozen) {
@@ -170,6 +169,8 @@ void apply_to_character(Transaction& transaction, const Command& command) {
                                     command.set_membership().is_member());
     case Command::kRevive:
       return restore_health(transaction, character.id);
+    case Command::kUndelete:
+      return set_deletion_time(transaction, 0);
     case Command::kRestore:
       return;  // The delivery: consuming the message has moved the goods.
     default:
@@ -222,8 +223,28 @@ void issue_command(Transaction& transaction, const Command& command, ObjectId ta
   emit_outcome(transaction, staff, proto::RESULT_OK);
 }
 
+// No action identifies such a command, so its world time does.
+void issue_script_command(Transaction& transaction, Command command, ObjectId target) {
+  command.set_staff_name("script");
+  validate_command(transaction, command, target);
+  Staff staff;
+  *staff.mutable_command() = std::move(command);
+  staff.set_action_sequence(transaction.get_world_time_us() +
+                            transaction.get_record().operations_size());
+  staff.set_target(to_number(target));
+  emit_staff_event(transaction, "staff_action", staff, proto::RESULT_OK);
+  send_staff_message(transaction, target, staff);
+}
+
 void execute_command(Transaction& transaction, const Staff& staff) {
   if (staff.command().has_restore() && !staff.is_delivery()) return send_goods(transaction, staff);
+  const Command& command = staff.command();
+  const ObjectId first_character{
+      get_controller_state(*transaction.get_actor().data).user().first_character()};
+  if (first_character != ObjectId{} &&
+      (command.has_ban() || command.has_unban() || command.has_allowlist())) {
+    return send_staff_message(transaction, first_character, staff);
+  }
   apply_to_character(transaction, staff.command());
   emit_outcome(transaction, staff, proto::RESULT_OK);
 }

@@ -15,6 +15,9 @@ void apply_access_command(const proto::StaffCommand& command, proto::Access& acc
 void issue_command(Transaction& transaction, const proto::StaffCommand& command, ObjectId target,
                    proto::Kind target_kind);
 
+// Like issue_command, for a script. The command's `actor` is 0.
+void issue_script_command(Transaction& transaction, proto::StaffCommand command, ObjectId target);
+
 // Executes a consumed message on the actor, and emits the outcome once it is final. Throws Refusal,
 // after which the caller calls emit_outcome.
 void execute_command(Transaction& transaction, const proto::MessagePayload::Staff& staff);

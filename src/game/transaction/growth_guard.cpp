@@ -34,6 +34,7 @@ std::size_t get_growth(const proto::ObjectData& data, const Operation::Update& u
 std::size_t measure_custom_state(const proto::ObjectData& data) {
   proto::ControllerState state = get_controller_state(data);
   state.clear_access();
+  state.clear_user();
   state.clear_spectated();
   state.mutable_fields()->MergeFrom(get_public_state(data).fields());
   state.mutable_fields()->MergeFrom(get_server_state(data).fields());
@@ -162,7 +163,11 @@ bool GrowthGuard::admit_sending(const Operation::SendMessage& send) const {
     return true;
   }
   proto::MessagePayload payload;
-  return payload.ParseFromString(send.payload()) && payload.has_staff();
+  if (!payload.ParseFromString(send.payload())) return false;
+  // A script's command counts like its other messages, until its target forwards it.
+  const proto::MessagePayload::Staff& staff = payload.staff();
+  if (staff.actor() == 0 && staff.has_command()) return staff.target() == send.sender();
+  return payload.has_staff() || payload.has_access_subscription() || payload.has_access_copy();
 }
 
 bool GrowthGuard::admit_consumption(const Operation::ConsumeMessage& consume) {

@@ -1,4 +1,4 @@
-nimbara_add_library(gateway_connection nimbara_auth nimbara_core nimbara_game_space
-  nimbara_gateway_balancing
+nimbara_add_library(gateway_connection nimbara_auth nimbara_core nimbara_game_actions nimbara_game_space
+  nimbara_game_transaction nimbara_gateway_balancing
   nimbara_gateway_events nimbara_gateway_mirror nimbara_gateway_upstream nimbara_gateway_view
   nimbara_objects nimbara_protocol OpenSSL::Crypto nimbara_level_client)

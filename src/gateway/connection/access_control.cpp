@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include "game/actions/users.h"
 #include "protocol/content.pb.h"
 
 namespace nimbara::gateway {
@@ -33,10 +34,18 @@ std::optional<Denial> find_denial(const Object& character, const TokenClaims& cl
   if (login_epoch != 0 && access.kicked_login_epoch() == login_epoch) {
     return Denial{Close::REASON_KICKED, access.kick_reason()};
   }
-  if (is_allowlist_required && !access.is_allowlisted() && !claims.is_privileged) {
+  if (login_epoch != 0 && state.user().replaced_login_epoch() == login_epoch)
+    return Denial{Close::REASON_REPLACED, "the user has logged in with another character"};
+  if (is_allowlist_required && !access.is_allowlisted() && !claims.is_privileged &&
+      !game::lacks_access_copy(state.user())) {
     return Denial{Close::REASON_NOT_ALLOWLISTED, "the account is not on the world's allowlist"};
   }
   return std::nullopt;
+}
+
+// After any other reason, clients would repeat the login or blame the account.
+void refuse_for_capacity(PlayerChannel& channel) {
+  channel.close_connection(CloseMessage::REASON_KICKED, "the city is full; log in again later");
 }
 
 }  // namespace nimbara::gateway

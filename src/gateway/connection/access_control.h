@@ -4,8 +4,8 @@
 #include <optional>
 
 #include "auth/token.h"
+#include "gateway/connection/player_channel.h"
 #include "objects/object.h"
-#include "protocol/client.pb.h"
 
 namespace nimbara::gateway {
 
@@ -21,5 +21,8 @@ struct Denial {
 [[nodiscard]] std::optional<Denial> find_denial(const Object& character, const TokenClaims& claims,
                                                 std::uint64_t login_epoch,
                                                 bool is_allowlist_required, WallTime now);
+
+// Ends a login whose character the log has no capacity to register, wake or queue.
+void refuse_for_capacity(PlayerChannel& channel);
 
 }  // namespace nimbara::gateway

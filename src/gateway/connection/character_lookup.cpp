@@ -31,6 +31,7 @@ const Object* CharacterLookup::find_character() const {
 void CharacterLookup::set_id(ObjectId id, bool is_claimed) {
   id_ = id;
   is_claimed_ = is_claimed;
+  is_mirrored_ = false;
   topic_.replace_topics({{.holder = id}}, likely_shard_);
 }
 
@@ -39,7 +40,7 @@ void CharacterLookup::check_mirror(const std::string& account) {
   const Object* character = feeds_.world.get_store().find(id_);
   if (character == nullptr || !topic_.is_ready() || !positions_.is_reached(get_shard())) return;
   if (std::exchange(is_claimed_, false) &&
-      character->data->unique_key() != make_account_key(account)) {
+      parse_account_key(character->data->unique_key()).value_or(AccountKey{}).account != account) {
     id_ = {};
     topic_.replace_topics({});
     return;

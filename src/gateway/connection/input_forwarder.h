@@ -19,10 +19,8 @@ class InputForwarder {
 
   [[nodiscard]] InputWriter make_input_writer(std::uint64_t login_epoch);
   void forward_inputs(const Object& character, std::uint64_t login_epoch, Instant now);
-  // Returns whether the caller must send its account, login or logout request now.
+  // Returns whether the caller must send its login or logout request now.
   [[nodiscard]] bool try_send_request(Instant now);
-  // Makes the next request due at once.
-  void finish_request() { request_time_ = Instant::min(); }
   // Makes everything due again, since it may be lost.
   void expire_requests();
 

@@ -4,6 +4,7 @@
 
 #include "core/check.h"
 #include "core/limits.h"
+#include "gateway/connection/access_control.h"
 #include "gateway/connection/session_proof.h"
 #include "protocol/codec/accounts.h"
 
@@ -17,6 +18,7 @@ constexpr Duration initial_burst_duration = 2s;
 constexpr double max_deactivations_per_second = 1;
 constexpr double deactivation_burst = 4;
 constexpr std::size_t max_padding_byte_count = 8'000;
+constexpr Duration waiting_heartbeat_interval = 2 * GatewayTiming::report_interval;
 
 // After a stall of the link or the gateway, the messages of up to GatewayTiming::idle_timeout
 // arrive together.
@@ -132,6 +134,36 @@ void PlayerConnection::check_limits(Instant now) {
   } else {
     channel_.check_queue_limit();
     if (PlayerSession* session = find_session()) session->check_record_loss(now);
+    check_waiting(now);
+  }
+}
+
+// A queued login keeps no session, so it costs nothing in a round or at a feed update.
+void PlayerConnection::check_waiting(Instant now) {
+  if (PlayerSession* session = find_session();
+      session != nullptr && session->is_waiting_for_slot()) {
+    redundancy_.reset();
+    session_.reset();
+  }
+  if (!is_waiting() || channel_.is_closed()) return;
+  if (!characters_) client_.admission.send_request_if_due(context_, channel_, now);
+  if (now - channel_.get_send_time() >= waiting_heartbeat_interval) send_heartbeat(now);
+}
+
+void PlayerConnection::handle_account_reply(const proto::AccountReply& reply, Instant now) {
+  if (channel_.is_closed() || !client_.claims || client_.claims->account != reply.account()) return;
+  if (characters_) return characters_->handle_reply(reply, now);
+  if (reply.character() == 0) {
+    if (session_) session_->refuse_login();
+    if (is_waiting()) refuse_for_capacity(channel_);
+    return;
+  }
+  const bool was_queued = client_.admission.is_queued();
+  client_.admission.handle_reply(reply, channel_, now);
+  if (client_.admission.is_queued()) {
+    if (!was_queued) send_heartbeat(now);
+  } else if (is_waiting()) {
+    start_session(*client_.claims, {}, now);
   }
 }
 
@@ -161,9 +193,13 @@ void PlayerConnection::dispatch_message(const proto::ToGateway& message, Instant
     if (message.ping().has_shard()) client_.pinged_shard = ShardId{message.ping().shard()};
     if (message.ping().has_padding_byte_count()) {
       send_heartbeat(now, message.ping().padding_byte_count());
-    } else if (!session_) {
+    } else if (is_standby()) {
       send_heartbeat(now);
     }
+  } else if (is_waiting()) {
+    message.has_logout()
+        ? channel_.close_connection(CloseMessage::REASON_LOGGED_OUT, "the login is cancelled")
+        : reject_message("a waiting connection accepts only ping and logout");
   } else if (message.has_activate()) {
     !session_ ? start_session(*client_.claims, message.activate(), now)
               : reject_message("the connection is already active");
@@ -197,7 +233,14 @@ void PlayerConnection::handle_hello(const proto::ToGateway::Hello& hello, Instan
   if (client_.redundancy_key != 0) return accept_offer();
   register_connection(claims.account, now);
   if (channel_.is_closed()) return;
-  client_.proof ? send_heartbeat(now) : start_session(claims, {}, now);
+  client_.admission = LoginAdmission(context_, claims, hello);
+  if (client_.proof) return send_heartbeat(now);
+  if (!hello.has_character_request()) return start_session(claims, {}, now);
+  if (claims.is_service || claims.account.starts_with(console_account_prefix))
+    return channel_.close_connection(CloseMessage::REASON_REFUSED,
+                                     "a service has only one character");
+  characters_ =
+      std::make_unique<CharacterManager>(context_, channel_, claims, hello.character_request());
 }
 
 std::optional<TokenClaims> PlayerConnection::authenticate_hello(
@@ -286,8 +329,9 @@ void PlayerConnection::start_session(const TokenClaims& claims,
 
 PlayerSession& PlayerConnection::make_session(const TokenClaims& claims,
                                               const proto::ToGateway::Activate& activation) {
-  PlayerSession& session = session_.emplace(context_, channel_, claims, client_.proof,
-                                            client_.login_id, activation, client_.advice_mode);
+  PlayerSession& session =
+      session_.emplace(context_, channel_, client_.admission, claims, client_.proof,
+                       client_.login_id, activation, client_.advice_mode);
   redundancy_.emplace(context_, channel_, session);
   return session;
 }
@@ -340,6 +384,8 @@ void PlayerConnection::send_heartbeat(Instant now, std::optional<std::size_t> pa
   heartbeat.set_is_recovering(context_.load.recovery.is_recovering(now));
   heartbeat.set_shard(to_number(feed.shard));
   heartbeat.set_session_count(context_.load.session_count);
+  if (client_.admission.is_queued())
+    *heartbeat.mutable_queue() = client_.admission.make_queue_status(context_);
   if (padding_byte_count && *padding_byte_count > 0 && channel_.has_bandwidth(now)) {
     heartbeat.mutable_padding()->resize(std::min(*padding_byte_count, max_padding_byte_count));
   }

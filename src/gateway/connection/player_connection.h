@@ -1,9 +1,11 @@
-// A player's connection: unauthenticated, then standby, active or redundant.
+// A player's connection: unauthenticated, then standby, active, redundant, queued, or managing
+// characters.
 #pragma once
 
 #include <optional>
 #include <string_view>
 
+#include "gateway/connection/character_manager.h"
 #include "gateway/connection/player_session.h"
 #include "gateway/connection/redundancy.h"
 
@@ -19,6 +21,7 @@ struct ClientState {
   std::optional<proto::SessionProof> proof;
   bool is_proof_unsigned = false;
   std::uint32_t login_id = 0;
+  LoginAdmission admission{};
   AdviceMode advice_mode = AdviceMode::none;
   std::optional<ShardId> pinged_shard;
   std::uint64_t redundancy_key = 0;  // Not 0 for a redundant connection.
@@ -42,6 +45,9 @@ class PlayerConnection {
   // With `accepts_only_inputs`, it ignores a message that may start or stop a session or change a
   // subscription, and returns false.
   bool handle_message(std::string_view bytes, bool accepts_only_inputs, Instant now);
+  void handle_account_reply(const proto::AccountReply& reply, Instant now);
+  // Shard 0 has a new leader.
+  void expire_account_request() { client_.admission.expire_request(); }
   // Enforces the timeouts and the queue limit, and ends a session whose records are lost.
   void check_limits(Instant now);
   // Advances the session, and sends a heartbeat if one is due.
@@ -57,7 +63,7 @@ class PlayerConnection {
   void accept_offer();
 
   [[nodiscard]] bool is_standby() const {
-    return client_.claims && !session_ && client_.redundancy_key == 0;
+    return client_.claims && !session_ && client_.redundancy_key == 0 && !is_waiting();
   }
   // Returns the thread that has made the offer of a redundant connection, unless it is this one.
   [[nodiscard]] std::optional<std::size_t> find_offer_thread() const;
@@ -66,8 +72,17 @@ class PlayerConnection {
   [[nodiscard]] PlayerSession* find_session() {
     return channel_.is_closed() || !session_ ? nullptr : &*session_;
   }
+  // Null unless the connection is open and has a CharacterRequest.
+  [[nodiscard]] CharacterManager* find_character_manager() {
+    return channel_.is_closed() ? nullptr : characters_.get();
+  }
 
  private:
+  // Returns whether it has no session because it is queued, or has a CharacterRequest.
+  [[nodiscard]] bool is_waiting() const {
+    return client_.claims && !client_.proof && !session_ && client_.redundancy_key == 0;
+  }
+  void check_waiting(Instant now);
   void dispatch_message(const proto::ToGateway& message, Instant now);
   void handle_hello(const proto::ToGateway::Hello& hello, Instant now);
   // Sets client_.proof. Closes the channel and returns nothing if it refuses `hello`.
@@ -90,6 +105,7 @@ class PlayerConnection {
   ClientState client_;
   std::optional<PlayerSession> session_;
   std::optional<Redundancy> redundancy_;  // With session_.
+  std::unique_ptr<CharacterManager> characters_;
 };
 
 }  // namespace nimbara::gateway

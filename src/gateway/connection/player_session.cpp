@@ -1,7 +1,9 @@
 #include "gateway/connection/player_session.h"
 
+#include "game/actions/users.h"
+#include "game/transaction/objects.h"
+#include "gateway/connection/access_control.h"
 #include "protocol/codec/area_keys.h"
-#include "protocol/codec/districts.h"
 
 namespace nimbara::gateway {
 namespace {
@@ -22,11 +24,13 @@ bool is_within_hysteresis(Vector3 first, Vector3 second) {
 
 }  // namespace
 
-PlayerSession::PlayerSession(GatewayContext& context, PlayerChannel& channel, TokenClaims claims,
+PlayerSession::PlayerSession(GatewayContext& context, PlayerChannel& channel,
+                             LoginAdmission& admission, TokenClaims claims,
                              std::optional<proto::SessionProof> proof, std::uint32_t login_id,
                              const proto::ToGateway::Activate& activation, AdviceMode advice_mode)
     : context_(context),
       channel_(channel),
+      admission_(admission),
       positions_(context.feeds.links, context.feeds.world.get_mirror(), activation,
                  context.environment.get_time()),
       lookup_(context.feeds, positions_, activation),
@@ -96,17 +100,15 @@ void PlayerSession::prepare_round() {
   frames_.prepare_round(character);
 }
 
-void PlayerSession::set_character(ObjectId character) {
-  if (!needs_character()) return;
-  if (character == ObjectId{}) return refuse_login();
-  lookup_.set_id(character, /*is_claimed=*/false);
-  inputs_.finish_request();
+void PlayerSession::refuse_login() {
+  if (!get_proof()) refuse_for_capacity(channel_);
 }
 
-// After any other reason, clients would repeat the login or blame the account.
-void PlayerSession::refuse_login() {
-  if (get_proof()) return;
-  channel_.close_connection(CloseMessage::REASON_KICKED, "the city is full; log in again later");
+bool PlayerSession::is_waiting_for_slot() {
+  const Object* character =
+      admission_.is_queued() && !get_proof() ? lookup_.find_character() : nullptr;
+  return character != nullptr && context_.feeds.world.has_controller_sections(*character) &&
+         login_.check_access(*character);
 }
 
 void PlayerSession::handle_request(const proto::ToGateway& request, Instant now) {
@@ -134,12 +136,11 @@ void PlayerSession::handle_request(const proto::ToGateway& request, Instant now)
 
 void PlayerSession::advance_session(Instant now) {
   if (now < get_advance_time()) return;
-  if (needs_character()) {
-    if (!context_.definition.is_installed() || !inputs_.try_send_request(now)) return;
-    proto::ToReplica message;
-    message.mutable_account_request()->set_account(get_account());
-    context_.feeds.links.open_feed(directory_shard).link.send(message);
-    return;
+  if (!get_proof() || lookup_.get_id() == ObjectId{}) {
+    admission_.send_request_if_due(context_, channel_, now);
+    if (admission_.get_character() == ObjectId{}) return;
+    if (lookup_.get_id() != admission_.get_character())
+      lookup_.set_id(admission_.get_character(), /*is_claimed=*/false);
   }
   lookup_.check_mirror(get_account());
   if (now >= start_time_ + lent_inventory_timeout) frames_.allow_incomplete_inventory();
@@ -195,7 +196,12 @@ bool PlayerSession::try_redirect() {
 // The login is a compare-and-set on login_epoch. After a lost race it names the new epoch.
 void PlayerSession::advance_login(Instant now) {
   const Object* character = lookup_.find_character();
-  if (character == nullptr || try_redirect() || !is_thread_confirmed_) return;
+  if (character == nullptr) return;
+  const proto::UserState user = game::get_controller_state(*character->data).user();
+  if (game::is_deleted(user)) return admission_.skip_deleted_character(channel_);
+  if (!login_.check_refusal(user) || admission_.is_queued() || try_redirect() ||
+      !is_thread_confirmed_)
+    return;
   frames_.follow_character(*character);
   if (!frames_.has_subscribed() || !frames_.can_send_welcome(*character)) return;
   if (login_.try_complete_login(*character)) {
@@ -204,13 +210,16 @@ void PlayerSession::advance_login(Instant now) {
     if (!login_.has_written_request()) frames_.report_event_gap();
     return;
   }
-  if (!login_.check_access(*character) || !login_.can_request_login(*character) ||
-      !inputs_.try_send_request(now)) {
+  if (!login_.check_access(*character) ||
+      !admission_.check_ticket(*character, context_.definition.get_message().player_limits()) ||
+      !login_.can_request_login(*character) || !inputs_.try_send_request(now)) {
     return;
   }
   const std::uint64_t login_epoch = character->data->input().login_epoch();
-  login_.write_request(*character,
-                       *inputs_.make_input_writer(login_epoch).add_input().mutable_login());
+  proto::Input::Login& login = *inputs_.make_input_writer(login_epoch).add_input().mutable_login();
+  login_.write_request(*character, login);
+  if (const std::optional<std::uint64_t> ticket = admission_.get_ticket())
+    login.set_ticket(*ticket);
 }
 
 void PlayerSession::forward_inputs(Instant now) {

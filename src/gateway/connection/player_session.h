@@ -7,6 +7,7 @@
 #include "gateway/connection/frame_publisher.h"
 #include "gateway/connection/input_forwarder.h"
 #include "gateway/connection/load_report.h"
+#include "gateway/connection/login_admission.h"
 #include "gateway/connection/session_login.h"
 
 namespace nimbara::gateway {
@@ -30,9 +31,10 @@ class PlayerSession {
  public:
   // Resumes the session of `proof` at the state of `activation` or later, or logs in if there is no
   // proof.
-  PlayerSession(GatewayContext& context, PlayerChannel& channel, TokenClaims claims,
-                std::optional<proto::SessionProof> proof, std::uint32_t login_id,
-                const proto::ToGateway::Activate& activation, AdviceMode advice_mode);
+  PlayerSession(GatewayContext& context, PlayerChannel& channel, LoginAdmission& admission,
+                TokenClaims claims, std::optional<proto::SessionProof> proof,
+                std::uint32_t login_id, const proto::ToGateway::Activate& activation,
+                AdviceMode advice_mode);
 
   [[nodiscard]] const std::string& get_account() const { return login_.get_claims().account; }
   [[nodiscard]] const std::optional<proto::SessionProof>& get_proof() const {
@@ -45,8 +47,6 @@ class PlayerSession {
   [[nodiscard]] std::size_t count_visible_objects() const {
     return frames_.count_visible_objects();
   }
-  // Returns whether an AccountReply for the account would help.
-  [[nodiscard]] bool needs_character() const { return lookup_.get_id() == ObjectId{}; }
 
   // Returns the key of protocol/codec/area_keys.h that chooses the session's thread, once the
   // mirror has the character.
@@ -62,9 +62,10 @@ class PlayerSession {
   // Call it on a new session, which was constructed with `migration.activation`.
   void finish_migration(SessionMigration migration);
 
-  void set_character(ObjectId character);
   // The log has no capacity to register or wake the character.
   void refuse_login();
+  // Returns whether the login lacks only a slot. It then needs no session until it has one.
+  [[nodiscard]] bool is_waiting_for_slot();
   // Handles a move, an action, an inspection or a logout.
   void handle_request(const proto::ToGateway& request, Instant now);
   // Continues the login or resumption, and sends the inputs that are due.
@@ -101,6 +102,7 @@ class PlayerSession {
 
   GatewayContext& context_;
   PlayerChannel& channel_;
+  LoginAdmission& admission_;
   FeedPositions positions_;
   CharacterLookup lookup_;
   SessionLogin login_;

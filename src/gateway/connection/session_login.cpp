@@ -2,6 +2,7 @@
 
 #include "gateway/connection/access_control.h"
 #include "gateway/connection/session_proof.h"
+#include "protocol/codec/accounts.h"
 
 namespace nimbara::gateway {
 
@@ -15,9 +16,13 @@ SessionLogin::SessionLogin(GatewayContext& context, PlayerChannel& channel,
       proof_(std::move(proof)),
       salt_(login_id != 0 ? login_id : context.environment.draw_random_number()) {}
 
-proto::SessionProof SessionLogin::make_proof(ObjectId character, std::uint64_t login_epoch) const {
-  return sign_session_proof(claims_, context_.feeds.links.has_districts() ? character : ObjectId{},
-                            login_epoch, salt_, context_.options.token_secret);
+proto::SessionProof SessionLogin::make_proof(const Object& character,
+                                             std::uint64_t login_epoch) const {
+  const bool names_character =
+      context_.feeds.links.has_districts() ||
+      character.data->unique_key().find(character_number_separator) != std::string::npos;
+  return sign_session_proof(claims_, names_character ? character.id : ObjectId{}, login_epoch,
+                            salt_, context_.options.token_secret);
 }
 
 // The client may have abandoned this connection, and the other login may be its own. Its messages
@@ -32,15 +37,22 @@ bool SessionLogin::can_request_login(const Object& character) {
 }
 
 void SessionLogin::write_request(const Object& character, proto::Input::Login& login) {
-  has_written_request_ = true;
   const std::uint64_t next_epoch = character.data->input().login_epoch() + 1;
-  login.set_nonce(make_proof(character.id, next_epoch).login_nonce());
+  written_nonce_ = make_proof(character, next_epoch).login_nonce();
+  login.set_nonce(written_nonce_);
+  login.set_claims(claims_.json);
   login.set_is_service(claims_.is_service);
+}
+
+bool SessionLogin::check_refusal(const proto::UserState& user) {
+  if (!has_written_request() || user.refused_nonce() != written_nonce_) return true;
+  channel_.close_connection(CloseMessage::REASON_REFUSED, user.refusal_reason());
+  return false;
 }
 
 bool SessionLogin::try_complete_login(const Object& character) {
   const proto::InputState& input = character.data->input();
-  proto::SessionProof proof = make_proof(character.id, input.login_epoch());
+  proto::SessionProof proof = make_proof(character, input.login_epoch());
   if (input.login_nonce() != proof.login_nonce()) return false;
   proof_ = std::move(proof);
   return true;

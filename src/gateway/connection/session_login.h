@@ -7,6 +7,7 @@
 #include "gateway/connection/character_lookup.h"
 #include "gateway/connection/gateway_context.h"
 #include "gateway/connection/player_channel.h"
+#include "protocol/game.pb.h"
 
 namespace nimbara::gateway {
 
@@ -26,7 +27,9 @@ class SessionLogin {
   // Returns whether a login request may name the current login_epoch of `character`.
   [[nodiscard]] bool can_request_login(const Object& character);
   void write_request(const Object& character, proto::Input::Login& login);
-  [[nodiscard]] bool has_written_request() const { return has_written_request_; }
+  [[nodiscard]] bool has_written_request() const { return written_nonce_ != 0; }
+  // Returns false, and ends the session, if a script has refused the request.
+  [[nodiscard]] bool check_refusal(const proto::UserState& user);
   // Returns whether `character`, with its private state, shows that the login is saved.
   [[nodiscard]] bool try_complete_login(const Object& character);
   void start_logout() { is_logging_out_ = true; }
@@ -39,7 +42,8 @@ class SessionLogin {
   [[nodiscard]] bool is_denied_while_online() const { return is_denied_while_online_; }
 
  private:
-  [[nodiscard]] proto::SessionProof make_proof(ObjectId character, std::uint64_t login_epoch) const;
+  [[nodiscard]] proto::SessionProof make_proof(const Object& character,
+                                               std::uint64_t login_epoch) const;
   void end_session(const proto::InputState& input);
 
   GatewayContext& context_;
@@ -55,7 +59,7 @@ class SessionLogin {
   ObjectIndex verified_index_ = 0;
   std::shared_ptr<const proto::ObjectData> verified_data_;
   std::uint64_t verified_definition_change_count_ = 0;
-  bool has_written_request_ = false;
+  std::uint64_t written_nonce_ = 0;  // Of the latest request.
   bool is_logging_out_ = false;
   bool is_denied_while_online_ = false;
 };

@@ -31,6 +31,12 @@ std::uint64_t compute_hmac(const std::string& text, const std::string& secret) {
   return boost::endian::load_big_u64(digest.data()) >> (64U - hmac_bit_count);
 }
 
+std::uint64_t compute_signature(const proto::QueueProof& proof, const std::string& account,
+                                const std::string& secret) {
+  return compute_hmac(
+      fmt::format("queue {} {} {}", proof.arrival(), proof.expiry_time_s(), account), secret);
+}
+
 }  // namespace
 
 proto::SessionProof sign_session_proof(const TokenClaims& claims, ObjectId character,
@@ -57,6 +63,21 @@ std::optional<TokenClaims> verify_session_proof(const proto::SessionProof& proof
       sign_session_proof(claims, ObjectId{proof.character()}, proof.login_epoch(), prefix, secret);
   if (proof.login_nonce() != expected.login_nonce()) return std::nullopt;
   return claims;
+}
+
+proto::QueueProof sign_queue_proof(std::uint64_t arrival, const std::string& account,
+                                   WallTime expiry_time, const std::string& secret) {
+  proto::QueueProof proof;
+  proof.set_arrival(arrival);
+  proof.set_expiry_time_s(expiry_time.time_since_epoch() / 1s);
+  proof.set_signature(compute_signature(proof, account, secret));
+  return proof;
+}
+
+bool verify_queue_proof(const proto::QueueProof& proof, const std::string& account, WallTime now,
+                        const std::string& secret) {
+  return proof.expiry_time_s() > now.time_since_epoch() / 1s &&
+         proof.signature() == compute_signature(proof, account, secret);
 }
 
 }  // namespace nimbara::gateway

@@ -27,4 +27,9 @@ namespace nimbara::gateway {
                                                               TokenClaims claims,
                                                               const std::string& secret);
 
+[[nodiscard]] proto::QueueProof sign_queue_proof(std::uint64_t arrival, const std::string& account,
+                                                 WallTime expiry_time, const std::string& secret);
+[[nodiscard]] bool verify_queue_proof(const proto::QueueProof& proof, const std::string& account,
+                                      WallTime now, const std::string& secret);
+
 }  // namespace nimbara::gateway

@@ -37,6 +37,9 @@ class MirroredWorld final : private MirrorObserver {
   [[nodiscard]] bool has_controller_sections(const Object& root) const {
     return mirror_.get_merged_store().has_controller_sections(root);
   }
+  [[nodiscard]] const std::string& get_client_public_state(const Object& object) const {
+    return field_filter_.get_filtered_data(object)->public_state();
+  }
   // Changes with the object's data and with the objects that it holds directly.
   [[nodiscard]] std::uint64_t get_holder_revision(const Object& holder) const {
     return holder_revisions_[get_store().get_index(holder)];

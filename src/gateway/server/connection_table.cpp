@@ -2,6 +2,7 @@
 
 #include "core/check.h"
 #include "core/prefetch.h"
+#include "gateway/connection/account_requests.h"
 
 namespace nimbara::gateway {
 
@@ -40,10 +41,32 @@ bool ConnectionTable::handle_message(ConnectionId id, std::string_view bytes,
   if (!record.connection.handle_message(bytes, accepts_only_inputs, now)) return false;
   update_state(record);
   get_entry(record).check_time = record.connection.get_check_time();
+  if (record.connection.find_character_manager() != nullptr) character_requesters_.insert(id);
   const ConnectionId displaced = record.connection.get_channel().take_displaced_connection();
   if (displaced == ConnectionId{}) return true;
   if (PlayerConnection* connection = find_connection(displaced)) connection->close_if_displaced();
   return true;
+}
+
+void ConnectionTable::handle_account_reply(const proto::AccountReply& reply) {
+  const auto entry = records_.find(get_requester(reply));
+  if (entry == records_.end()) return;
+  entry->second->connection.handle_account_reply(reply, context_.environment.get_time());
+  update_state(*entry->second);
+}
+
+void ConnectionTable::expire_account_requests() {
+  for (const auto& [id, record] : records_) record->connection.expire_account_request();
+}
+
+void ConnectionTable::advance_character_requests(Instant now) {
+  std::erase_if(character_requesters_, [&](ConnectionId id) {
+    PlayerConnection* connection = find_connection(id);
+    CharacterManager* manager =
+        connection == nullptr ? nullptr : connection->find_character_manager();
+    if (manager != nullptr) manager->advance_request(now);
+    return manager == nullptr;
+  });
 }
 
 void ConnectionTable::advance_joining_sessions(Instant now) {
@@ -82,7 +105,8 @@ void ConnectionTable::check_limits(Instant now) {
   erase_if(records_, [&](const auto& entry) {
     PlayerConnection& connection = entry.second->connection;
     connection.check_limits(now);
-    if (connection.get_channel().is_closed()) remove_entry(*entry.second);
+    connection.get_channel().is_closed() ? remove_entry(*entry.second)
+                                         : update_state(*entry.second);
     return connection.get_channel().is_closed();
   });
   for (StateList& list : lists_) {

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <memory>
+#include <set>
 
 #include "gateway/connection/player_connection.h"
 
@@ -30,6 +31,9 @@ class ConnectionTable {
   void remove_connection(ConnectionId id);
   // As in PlayerConnection. Ignores an unknown `id`.
   bool handle_message(ConnectionId id, std::string_view bytes, bool accepts_only_inputs);
+  void handle_account_reply(const proto::AccountReply& reply);
+  void expire_account_requests();
+  void advance_character_requests(Instant now);
   void advance_joining_sessions(Instant now);
   // Makes the `max_count` oldest joined connections established.
   void admit_joined_sessions(std::size_t max_count);
@@ -108,6 +112,7 @@ class ConnectionTable {
 
   GatewayContext& context_;
   HashMap<ConnectionId, std::unique_ptr<Record>> records_;
+  std::set<ConnectionId> character_requesters_;
   std::array<StateList, session_states.size() + 1> lists_;  // By ConnectionState.
   std::optional<Instant> check_start_time_;                 // Of an interrupted check_sessions.
 };

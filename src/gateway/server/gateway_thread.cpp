@@ -174,6 +174,7 @@ void GatewayThread::check_timers(Instant now) {
     rounds_.report_stages();
     if (context_.definition.is_installed() && !shutdown_.has_started()) send_reports(now);
   }
+  connections_.advance_character_requests(now);
   context_.feeds.check_links(now);
 }
 

@@ -1,6 +1,7 @@
 #include "gateway/server/log_dispatcher.h"
 
 #include "core/check.h"
+#include "protocol/codec/districts.h"
 
 namespace nimbara::gateway {
 
@@ -14,6 +15,7 @@ void LogDispatcher::handle_message(ShardFeed& feed, ConnectionId connection,
     feed.monitor.record_leader_change();
     feed.subscription.resubscribe();
     expire_requests(feed.shard);
+    if (feed.shard == directory_shard) connections_.expire_account_requests();
   }
   if (!message) return;
   FeedState& feeds = context_.feeds;
@@ -75,10 +77,7 @@ void LogDispatcher::install_definition(const proto::WorldDefinition& definition)
 }
 
 void LogDispatcher::handle_account_reply(const proto::AccountReply& reply) {
-  connections_.visit_sessions(ConnectionState::routing, [&](PlayerSession& session) {
-    if (session.needs_character() && session.get_account() == reply.account())
-      session.set_character(ObjectId{reply.character()});
-  });
+  connections_.handle_account_reply(reply);
   can_joining_advance_ = true;
 }
 

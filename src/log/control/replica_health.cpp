@@ -34,6 +34,10 @@ void add_city_load(const proto::Status& status, HealthReport& report) {
   report.add_metric("log_nodes", "Simulation nodes that accept objects", node_count);
   report.add_metric("log_partitions", "Partitions", status.partitions_size());
   report.add_metric("log_players", "Online players", player_count);
+  report.add_metric("log_player_slots", "Taken player slots of the city, on shard 0",
+                    status.player_slot_count());
+  report.add_metric("log_queued_logins", "Logins that wait for a slot, on shard 0",
+                    status.queued_login_count());
   report.add_metric("log_lowest_clock_rate", "Of any partition; 1 is full speed",
                     lowest_rate_permille / 1e3);
 }

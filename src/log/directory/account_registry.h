@@ -1,33 +1,35 @@
-// Finds the character of an account, and registers one at the account's first login.
+// Finds the characters of an account, and registers new ones.
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 
-#include "authority/apply/authority.h"
-#include "log/peers/peer_table.h"
-#include "log/pipeline/record_proposer.h"
+#include "log/directory/slot_allocator.h"
 
 namespace nimbara::shard {
 
-inline constexpr std::string_view account_key_prefix = "account:";
-
 class AccountRegistry {
  public:
-  AccountRegistry(const Authority& authority, PeerTable& peers, RecordProposer& proposer)
-      : authority_(authority), peers_(peers), proposer_(proposer) {}
+  AccountRegistry(const Authority& authority, PeerTable& peers, RecordProposer& proposer,
+                  SlotAllocator& slots)
+      : authority_(authority), peers_(peers), proposer_(proposer), slots_(slots) {}
 
-  void handle_request(ConnectionId connection, const std::string& account, bool is_city_full);
-  void handle_applied(const proto::Record& record);
+  void handle_request(ConnectionId connection, const proto::AccountRequest& request,
+                      bool is_city_full, Instant now);
+  void handle_applied(const proto::ClaimKey& claim, Instant now);
 
  private:
-  void send_reply(ConnectionId connection, const std::string& account, ObjectId character);
+  // By connection and AccountRequest.request.
+  using Requests = std::map<std::pair<ConnectionId, std::uint64_t>, proto::AccountRequest>;
+
+  void answer_request(ConnectionId connection, const proto::AccountRequest& request,
+                      std::span<const ObjectId> characters, Instant now);
 
   const Authority& authority_;
   PeerTable& peers_;
   RecordProposer& proposer_;
-  std::map<std::string, std::set<ConnectionId>> requesters_;  // By the key of a claim in flight.
+  SlotAllocator& slots_;
+  std::map<std::string, Requests> waiting_requests_;  // By the key of a claim in flight.
 };
 
 }  // namespace nimbara::shard

@@ -25,6 +25,8 @@ class InputRouter {
 
   // Both move from the elements of `inputs`. The first returns the logins that lack capacity.
   [[nodiscard]] std::optional<proto::FromReplica> route_inputs(proto::Inputs& inputs);
+  // A login or a revocation wakes its character.
+  void route_input(proto::Input input);
   // They wait for the handoffs that `former_owner` has proposed.
   void route_returned_inputs(SessionId former_owner, proto::Inputs& inputs);
   void handle_handoff_proposed(SessionId session) { returned_inputs_[session].emplace_back(); }
@@ -49,7 +51,6 @@ class InputRouter {
 
   // Returns the owner if the latest record has granted `character`, and that Grant is the next one.
   [[nodiscard]] std::optional<SessionId> find_new_owner(ObjectId character) const;
-  void route_input(proto::Input input);
   // Call it for each input that is added to resolved_inputs_.
   void note_input(ObjectId character);
   // Adds the present owner of `character` to `update`, unless the relay has that route.

@@ -7,8 +7,8 @@ namespace nimbara::shard {
 DistrictService::DistrictService(Environment& environment, const Authority& authority,
                                  const RecordLog& log, PeerTable& peers, LeaderClock& clock,
                                  RecordProposer& proposer, SessionTable& sessions,
-                                 DormantWaker& waker, const InputRouter& router,
-                                 RecentEvents& events, const coordinator::Coordinator& coordinator)
+                                 DormantWaker& waker, InputRouter& router, RecentEvents& events,
+                                 const coordinator::Coordinator& coordinator)
     : environment_(environment),
       authority_(authority),
       sessions_(sessions),
@@ -21,6 +21,8 @@ DistrictService::DistrictService(Environment& environment, const Authority& auth
       claims_(authority, searcher_, proposer),
       fences_(authority, links_, proposer),
       pool_(environment, authority, peers, links_, sessions, coordinator),
+      slots_(authority, peers, proposer),
+      slot_reporter_(authority, links_, router, slots_),
       relay_(authority, events, links_),
       imports_(authority, peers, links_, proposer),
       queries_(environment, authority, sessions, links_, proposer),
@@ -95,10 +97,16 @@ void DistrictService::subscribe_components(RecordSubscribers& subscribers) {
   subscribers.subscribe(accounting, searcher_);
   subscribers.subscribe(accounting, claims_, {Record::kDecideKeyClaims});
   subscribers.subscribe(accounting, queries_);
+  subscribers.subscribe(accounting, slot_reporter_, {Record::kSessionRecord});
   subscribers.subscribe(accounting, filler_, {Record::kFillIndexes});
   subscribers.subscribe(after_grants, imports_, {Record::kImportEntries});
   subscribers.subscribe(after_grants, definitions_);
   subscribers.subscribe(after_grants, keys_, {Record::kObserveShard});
+  subscribers.add_handler(after_grants, {Record::kChangePlayerSlots},
+                          [this](const Record& record, const ApplyResult& /*result*/) {
+                            slots_.handle_applied(record.change_player_slots(),
+                                                  environment_.get_time());
+                          });
   subscribers.subscribe(after_grants, targets_);
 }
 
@@ -106,7 +114,8 @@ Instant DistrictService::poll() {
   const Instant now = environment_.get_time();
   searcher_.erase_abandoned_searches(now);
   const Instant local_deadline =
-      std::min({claims_.poll(now), filler_.poll(now), migrations_.poll(now), queries_.poll(now)});
+      std::min({slot_reporter_.poll(now), slots_.poll(now), claims_.poll(now), filler_.poll(now),
+                migrations_.poll(now), queries_.poll(now)});
   if (get_shard_count(*authority_.get_metadata().definition) == 1) return local_deadline;
   relay_.poll();
   const Instant deadline = std::min({outbox_.poll(now), pool_.poll(), definitions_.poll(now)});
@@ -122,6 +131,10 @@ void DistrictService::handle_shard_request(ConnectionId connection, proto::Shard
     relay_.handle_batch(request.events());
   } else if (request.has_restrictions()) {
     restrictions_.handle_restrictions(source, request.restrictions(), environment_.get_time());
+  } else if (request.has_slot_query()) {
+    slot_reporter_.handle_query(request.slot_query());
+  } else if (request.has_slot_report()) {
+    slots_.handle_report(request.slot_report(), environment_.get_time());
   } else if (request.has_target_query()) {
     targets_.handle_query(std::move(*request.mutable_target_query()));
   } else if (request.has_target_resolution()) {

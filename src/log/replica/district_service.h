@@ -4,6 +4,7 @@
 #include "log/directory/key_claim_decider.h"
 #include "log/directory/key_directory.h"
 #include "log/directory/pool_agent.h"
+#include "log/directory/slot_reporter.h"
 #include "log/districts/definition_sync.h"
 #include "log/districts/event_relay.h"
 #include "log/districts/import_receiver.h"
@@ -24,7 +25,7 @@ class DistrictService {
  public:
   DistrictService(Environment& environment, const Authority& authority, const RecordLog& log,
                   PeerTable& peers, LeaderClock& clock, RecordProposer& proposer,
-                  SessionTable& sessions, DormantWaker& waker, const InputRouter& router,
+                  SessionTable& sessions, DormantWaker& waker, InputRouter& router,
                   RecentEvents& events, const coordinator::Coordinator& coordinator);
 
   void subscribe_components(RecordSubscribers& subscribers);
@@ -44,6 +45,8 @@ class DistrictService {
   [[nodiscard]] ShardLinks& get_links() { return links_; }
   [[nodiscard]] const OutboxSender& get_outbox() const { return outbox_; }
   [[nodiscard]] RestrictionRelay& get_restriction_relay() { return restrictions_; }
+  [[nodiscard]] SlotAllocator& get_slots() { return slots_; }
+  [[nodiscard]] const SlotAllocator& get_slots() const { return slots_; }
   [[nodiscard]] TargetLocator& get_locator() { return locator_; }
   [[nodiscard]] const TargetLocator& get_locator() const { return locator_; }
 
@@ -63,6 +66,8 @@ class DistrictService {
   KeyClaimDecider claims_;
   FenceResponder fences_;
   PoolAgent pool_;
+  SlotAllocator slots_;
+  SlotReporter slot_reporter_;
   EventRelay relay_;
   RestrictionRelay restrictions_{authority_, links_};
   ImportReceiver imports_;

@@ -18,7 +18,6 @@ LeaderService::LeaderService(Environment& environment, const Authority& authorit
       waker_(authority, proposer_),
       coordinator_(authority, options.coordinator, environment.get_time()),
       router_(authority, sessions_, waker_, coordinator_, clock, relay),
-      accounts_(authority, peers, proposer_),
       districts_(environment, authority, log, peers, clock, proposer_, sessions_, waker_, router_,
                  events, coordinator_),
       growth_(authority, sessions_, districts_.get_restriction_relay(), waker_, options.growth) {
@@ -45,7 +44,10 @@ void LeaderService::subscribe_components() {
   subscribers_.subscribe(grants, sessions_);
   subscribers_.subscribe(after_grants, administration_);
   subscribers_.subscribe(after_grants, dispatcher_);
-  subscribers_.subscribe(after_grants, accounts_, {Record::kClaimKey});
+  subscribers_.add_handler(after_grants, {Record::kClaimKey},
+                           [this](const Record& record, const ApplyResult& /*result*/) {
+                             accounts_.handle_applied(record.claim_key(), environment_.get_time());
+                           });
   subscribers_.add_handler(after_grants, {},
                            [this](const Record& record, const ApplyResult& result) {
                              const Instant now = environment_.get_time();
@@ -72,8 +74,8 @@ void LeaderService::handle_busy_notice(const Request& request) {
 }
 
 void LeaderService::handle_account_request(const Request& request) {
-  accounts_.handle_request(request.connection, request.message.account_request().account(),
-                           growth_.is_city_full());
+  accounts_.handle_request(request.connection, request.message.account_request(),
+                           growth_.is_city_full(), environment_.get_time());
 }
 
 void LeaderService::handle_gateway_report(const Request& request) {

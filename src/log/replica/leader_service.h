@@ -47,6 +47,7 @@ class LeaderService {
   [[nodiscard]] DistrictService& get_districts() { return districts_; }
   [[nodiscard]] const OutboxSender& get_outbox() const { return districts_.get_outbox(); }
   [[nodiscard]] const TargetLocator& get_locator() const { return districts_.get_locator(); }
+  [[nodiscard]] const SlotAllocator& get_slots() const { return districts_.get_slots(); }
   [[nodiscard]] const GatewayRegistry& get_gateways() const { return gateways_; }
   [[nodiscard]] const GrowthMonitor& get_growth_monitor() const { return growth_; }
   [[nodiscard]] const proto::Quarantine& get_quarantine() const {
@@ -69,8 +70,8 @@ class LeaderService {
   DormantWaker waker_;
   coordinator::Coordinator coordinator_;
   InputRouter router_;
-  AccountRegistry accounts_;
   DistrictService districts_;
+  AccountRegistry accounts_{authority_, peers_, proposer_, districts_.get_slots()};
   MessageDispatcher dispatcher_{authority_, sessions_, waker_, proposer_, districts_.get_locator()};
   GrowthMonitor growth_;
   GatewayLagMonitor lag_monitor_;

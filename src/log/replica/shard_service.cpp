@@ -370,6 +370,7 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
       status.set_outbox_wait_ms(leader_->get_outbox().get_longest_wait(environment_.get_time()) /
                                 1ms);
       leader_->get_locator().add_waits(status);
+      leader_->get_slots().describe_slots(status);
     }
     events_.describe_events(LogIndex{request.after_event_index()}, status);
     return status;

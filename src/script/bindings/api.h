@@ -9,6 +9,7 @@ namespace nimbara::script {
 void open_object_functions(lua_State* state);
 void open_item_functions(lua_State* state);
 void open_event_functions(lua_State* state);
+void open_access_functions(lua_State* state);
 void open_query_functions(lua_State* state);
 void open_spatial_functions(lua_State* state);
 void open_level_functions(lua_State* state);

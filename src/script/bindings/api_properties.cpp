@@ -6,8 +6,10 @@
 #include "game/actions/coupling.h"
 #include "game/actions/doors.h"
 #include "game/actions/health.h"
+#include "game/actions/users.h"
 #include "game/items/stacks.h"
 #include "game/transaction/objects.h"
+#include "protocol/codec/accounts.h"
 #include "script/bindings/api.h"
 #include "script/bindings/source_checks.h"
 
@@ -15,7 +17,6 @@ namespace nimbara::script {
 namespace {
 
 constexpr const char* fields_type_name = "Fields";
-constexpr std::string_view account_key_prefix = "account:";
 // By proto::Kind.
 constexpr std::string_view kind_names[] = {"unknown", "character", "npc_pedestrian", "npc_vehicle",
                                            "vehicle", "door",      "shop",           "container",
@@ -88,10 +89,13 @@ bool push_property(lua_State* state, const ObjectStore& store, const Object& obj
   } else if (name == "items") {
     push_objects(state, store.get_held_ids(object.id));
   } else if (name == "account") {
-    const std::string_view key = object.data->unique_key();
-    is_character&& key.starts_with(account_key_prefix)
-        ? push_string(state, key.substr(account_key_prefix.size()))
-        : lua_pushnil(state);
+    const auto key = is_character ? parse_account_key(object.data->unique_key()) : std::nullopt;
+    key ? push_string(state, key->account) : lua_pushnil(state);
+  } else if (name == "character_number") {
+    const auto key = is_character ? parse_account_key(object.data->unique_key()) : std::nullopt;
+    key ? lua_pushinteger(state, key->character_number) : lua_pushnil(state);
+  } else if (name == "is_deleted") {
+    lua_pushboolean(state, game::is_deleted(game::get_controller_state(*object.data).user()));
   } else if (name == "is_online") {
     lua_pushboolean(state, is_character && object.layers != 0);
   } else if (name == "channels") {

@@ -78,9 +78,9 @@ void push_entry(lua_State* state, const game::Content& content, const proto::Obj
     push_position(state, from_proto(object.pose()));
     lua_setfield(state, -2, "position");
   }
-  if (data.kind() == proto::KIND_PLAYER_CHARACTER &&
-      data.unique_key().starts_with(account_key_prefix)) {
-    push_string(state, std::string_view(data.unique_key()).substr(account_key_prefix.size()));
+  if (const auto key = parse_account_key(data.unique_key());
+      key && data.kind() == proto::KIND_PLAYER_CHARACTER) {
+    push_string(state, key->account);
     lua_setfield(state, -2, "account");
   }
   lua_createtable(state, 0, fields.size());

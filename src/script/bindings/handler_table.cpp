@@ -13,6 +13,8 @@ constexpr std::pair<const char*, HandlerType> functions[] = {
     {"define_action", HandlerType::action},
     {"before_action", HandlerType::before_action},
     {"after_action", HandlerType::after_action},
+    {"before_login", HandlerType::before_login},
+    {"before_character_delete", HandlerType::before_character_delete},
     {"on_login", HandlerType::login},
     {"on_logout", HandlerType::logout},
     {"on_zone_enter", HandlerType::zone_enter},

@@ -30,6 +30,8 @@ enum class HandlerType : std::uint8_t {
   before_damage,
   incapacitation,
   movement_violation,
+  before_login,
+  before_character_delete,
 };
 
 // Returns a text such as "on_timer('expire')".

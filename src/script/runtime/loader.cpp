@@ -85,6 +85,7 @@ void open_environment(lua_State* state, HandlerTable& handlers, const game::Cont
   open_item_functions(state);
   open_query_functions(state);
   open_event_functions(state);
+  open_access_functions(state);
   open_spatial_functions(state);
   open_level_functions(state);
   lua_setglobal(state, "nimbara");

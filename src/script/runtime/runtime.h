@@ -65,6 +65,11 @@ class Runtime {
   [[nodiscard]] Outcome run_action(game::Transaction& transaction, Host& host,
                                    const game::ParsedAction& parsed, bool is_privileged);
 
+  [[nodiscard]] bool has_handler(HandlerType type) const { return handlers_.has_any(type); }
+  // `type` is before_login or before_character_delete.
+  [[nodiscard]] Outcome run_login_hooks(game::Transaction& transaction, Host& host,
+                                        HandlerType type, const proto::Value& claims);
+
   [[nodiscard]] bool needs_initialization(const Object& root,
                                           const proto::ScriptState& state) const;
   [[nodiscard]] Outcome run_initialization(game::Transaction& transaction, Host& host);

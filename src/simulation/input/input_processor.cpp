@@ -74,6 +74,10 @@ bool InputProcessor::handle_input(proto::Input& input) {
   if (entry == controllers_.end()) return false;
   auto& [id, controller] = *entry;
   const Object& character = writer_.get_store().get(id);
+  if (input.has_revocation()) {
+    if (!writer_.is_locked(character)) change_login(id, controller, input);
+    return true;
+  }
   const proto::InputState& state = character.data->input();
   const std::uint64_t nonce = input.has_login() ? input.login().nonce() : state.login_nonce();
   if (input.login_epoch() != state.login_epoch() || nonce == 0) return true;
@@ -85,10 +89,8 @@ bool InputProcessor::handle_input(proto::Input& input) {
     accept_action(character, controller, input);
   } else if (!input.has_keep_alive() && writer_.is_locked(character)) {
     defer_login(character, controller, input);
-  } else if (input.has_login()) {
-    change_login(id, controller, nonce, input.login().is_service());
-  } else if (input.has_logout()) {
-    change_login(id, controller, 0);
+  } else if (input.has_login() || input.has_logout()) {
+    change_login(id, controller, input);
   }
   return true;
 }
@@ -117,7 +119,7 @@ std::vector<ObjectId> InputProcessor::expire_characters(
         idle_ids.push_back(id);
       }
     } else if (is_silent(character, controller) && !writer_.is_locked(character)) {
-      change_login(id, controller, 0);
+      change_login(id, controller, {});
     }
   }
   return idle_ids;
@@ -128,16 +130,14 @@ void InputProcessor::restart_input_timers() {
   for (auto& [id, controller] : controllers_) controller.mark_input(now);
 }
 
-// Nonce 0 is a logout. Either way, the unapplied inputs belong to a fenced login.
-void InputProcessor::change_login(ObjectId id, Controller& controller, std::uint64_t nonce,
-                                  bool is_service) {
+// After a change, the unapplied inputs belong to a fenced login.
+void InputProcessor::change_login(ObjectId id, Controller& controller, const proto::Input& input) {
+  const std::uint64_t login_epoch = writer_.get_store().get(id).data->input().login_epoch();
   scripts_.get_presence().record_changes(id);
   // The gateway repeats the login.
-  if (nonce != 0 && !game::has_login_capacity(writer_.get_store().get(id))) return;
-  writer_.run_transaction(id, nonce == 0 ? "logout" : "login", [&](game::Transaction& transaction) {
-    nonce == 0 ? game::log_out(transaction) : game::log_in(transaction, nonce, is_service);
-    clear_saved_wait(transaction);
-  });
+  if (input.has_login() && !game::has_login_capacity(writer_.get_store().get(id))) return;
+  logins_.apply_input(id, input);
+  if (writer_.get_store().get(id).data->input().login_epoch() == login_epoch) return;
   scripts_.get_presence().record_changes(id);
   discard_inputs(id, controller);
   controller.last_input_time = context_.environment.get_time();
@@ -154,7 +154,7 @@ void InputProcessor::defer_login(const Object& character, Controller& controller
   if (replaces_session && character.is_lent() && character.session != SessionId{} &&
       now >= controller.login_deferral_time + max_login_deferral) {
     controller.deferred_login.reset();
-    return change_login(character.id, controller, input.login().nonce());
+    return change_login(character.id, controller, input);
   }
   controller.deferred_login = std::move(input);
 }

@@ -6,6 +6,7 @@
 #include "game/actions/actions.h"
 #include "simulation/input/action_scheduler.h"
 #include "simulation/input/action_wait_tracker.h"
+#include "simulation/input/login_runner.h"
 #include "simulation/input/target_prefetcher.h"
 #include "simulation/scripts/script_system.h"
 
@@ -17,6 +18,7 @@ class InputProcessor {
       : context_(context), writer_(writer), scripts_(scripts) {}
 
   [[nodiscard]] ControllerTable& get_controllers() { return controllers_; }
+  [[nodiscard]] LoginRunner& get_logins() { return logins_; }
   void adopt_character(const Object& character);
   // Call it after a transaction has changed a root.
   void refresh_character(const Object& character, bool is_repositioned);
@@ -68,8 +70,8 @@ class InputProcessor {
     bool needs_exact_range = false;  // A reply could not tell whether the target is in range.
   };
 
-  void change_login(ObjectId id, Controller& controller, std::uint64_t nonce,
-                    bool is_service = false);
+  // `input` is as in LoginRunner::apply_input.
+  void change_login(ObjectId id, Controller& controller, const proto::Input& input);
   // For a login or logout of a locked character.
   void defer_login(const Object& character, Controller& controller, proto::Input& input);
   void discard_inputs(ObjectId id, Controller& controller);
@@ -111,6 +113,7 @@ class InputProcessor {
   ActionScheduler scheduler_;
   std::map<ObjectId, TargetWait> waits_;  // By character.
   ActionWaitTracker wait_tracker_{context_, writer_};
+  LoginRunner logins_{context_, writer_, scripts_};
   TargetPrefetcher prefetcher_{context_, writer_, scripts_.get_actions(), controllers_};
 };
 

@@ -214,6 +214,7 @@ void Partition::run_script_slice() {
 
 void Partition::retry_handlers() {
   inputs_.retry_waiting_actions();
+  for (proto::Input& login : inputs_.get_logins().poll_waiting_logins()) handle_input(login);
   refresh_changed_roots();
 }
 

@@ -33,6 +33,12 @@ JobResult JobRunner::run_background_handler(ObjectId root, const Handler& handle
   return result;
 }
 
+JobResult JobRunner::run_login(ObjectId character, const char* name, const Handler& handler) {
+  return run_job(JobType::login, start_job(JobType::login, character, Duration{}), handler,
+                 [&](const auto& rule) { return writer_.run_transaction(character, name, rule); },
+                 {});
+}
+
 void JobRunner::delay_action(ObjectId actor, ScriptJob::Condition condition) {
   ScriptJob& job = start_job(JobType::action, actor, Duration{});
   job.request_condition(std::move(condition));

@@ -11,7 +11,7 @@
 namespace nimbara::simulation {
 
 // A root has at most one job of each type.
-enum class JobType : std::uint8_t { action, background };
+enum class JobType : std::uint8_t { action, background, login };
 
 enum class JobResult : std::uint8_t {
   completed,  // The handler has returned, or the script has refused.
@@ -34,6 +34,8 @@ class JobRunner {
   JobResult run_action(ObjectId actor, const Handler& handler, std::vector<ObjectId> parties,
                        Duration priority_advance);
   JobResult run_background_handler(ObjectId root, const Handler& handler, const Committer& commit);
+  // `name` is that of the transaction. The caller polls a waiting job, through is_blocked.
+  JobResult run_login(ObjectId character, const char* name, const Handler& handler);
   // Starts an action job that waits until `condition` holds.
   void delay_action(ObjectId actor, ScriptJob::Condition condition);
 
@@ -85,7 +87,7 @@ class JobRunner {
   FieldUpdater& fields_;
   RetrySchedule& retries_;
   std::set<ObjectId>& due_ids_;
-  std::array<Jobs, 2> jobs_;  // By JobType.
+  std::array<Jobs, 3> jobs_;  // By JobType.
   Duration burst_time_{};     // Spent in handlers since start_poll.
   Duration spent_time_{};
   std::uint32_t background_id_count_ = 0;  // The objects and messages that those jobs have created.

@@ -169,6 +169,10 @@ TEST_F(GrowthGuardTest, RestrictedSendersCanSendOnlyStaffCommands) {
   proto::MessagePayload command;
   command.mutable_staff();
   EXPECT_EQ(send_payload(alice, command), RESULT_OK);
+  command.mutable_staff()->mutable_command()->mutable_kick();
+  EXPECT_EQ(send_payload(alice, command), RESULT_LIMIT_EXCEEDED) << "for a script's command";
+  command.mutable_staff()->set_actor(to_number(alice));
+  EXPECT_EQ(send_payload(alice, command), RESULT_OK);
 }
 
 }  // namespace

@@ -199,6 +199,8 @@ void FakeLog::handle_message(ConnectionId connection, std::string_view bytes) {
     const std::string& account = message.account_request().account();
     proto::FromReplica reply;
     reply.mutable_account_reply()->set_account(account);
+    reply.mutable_account_reply()->set_request(message.account_request().request());
+    reply.mutable_account_reply()->set_needs_no_slot(true);
     reply.mutable_account_reply()->set_character(to_number(accounts_.at(account)));
     environment_.send(connection, reply.SerializeAsString());
   }

@@ -1,0 +1,34 @@
+// Sends AccountRequests, whose number routes each reply to its connection.
+#pragma once
+
+#include "gateway/connection/gateway_context.h"
+#include "gateway/connection/player_channel.h"
+#include "protocol/codec/districts.h"
+
+namespace nimbara::gateway {
+
+inline void send_account_request(GatewayContext& context, const PlayerChannel& channel,
+                                 proto::AccountRequest request) {
+  request.set_request(2 * to_number(channel.get_connection()) + (request.has_creation() ? 1 : 0));
+  proto::ToReplica message;
+  *message.mutable_account_request() = std::move(request);
+  context.feeds.links.open_feed(directory_shard).link.send(message);
+}
+
+[[nodiscard]] inline ConnectionId get_requester(const proto::AccountReply& reply) {
+  return ConnectionId{reply.request() / 2};
+}
+
+[[nodiscard]] inline bool answers_creation(const proto::AccountReply& reply) {
+  return reply.request() % 2 == 1;
+}
+
+// Ascending by number.
+[[nodiscard]] inline std::vector<ObjectId> list_characters(const proto::AccountReply& reply) {
+  std::vector<ObjectId> characters;
+  if (reply.character() != 0) characters.push_back(ObjectId{reply.character()});
+  for (const std::uint64_t id : reply.other_characters()) characters.push_back(ObjectId{id});
+  return characters;
+}
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,124 @@
+#include "gateway/connection/login_admission.h"
+
+#include "game/actions/login.h"
+#include "game/actions/users.h"
+#include "gateway/connection/account_requests.h"
+#include "gateway/connection/session_proof.h"
+#include "protocol/codec/player_limits.h"
+
+namespace nimbara::gateway {
+namespace {
+
+constexpr Duration queue_proof_lifetime = 120s;
+
+}  // namespace
+
+LoginAdmission::LoginAdmission(const GatewayContext& context, const TokenClaims& claims,
+                               const proto::ToGateway::Hello& hello)
+    : state_(hello.has_session() || claims.is_service ? State::lookup : State::requesting),
+      account_(claims.account),
+      priority_(claims.priority),
+      requested_character_{hello.has_session() ? hello.session().character()
+                           : claims.is_service ? 0
+                                               : hello.character()} {
+  if (hello.has_queue_proof() &&
+      verify_queue_proof(hello.queue_proof(), account_, context.environment.get_wall_time(),
+                         context.options.token_secret)) {
+    queue_entry_.set_arrival(hello.queue_proof().arrival());
+  }
+}
+
+proto::QueueStatus LoginAdmission::make_queue_status(const GatewayContext& context) const {
+  proto::QueueStatus status;
+  status.set_position(queue_entry_.position());
+  status.set_length(queue_entry_.length());
+  *status.mutable_proof() = sign_queue_proof(
+      queue_entry_.arrival(), account_, context.environment.get_wall_time() + queue_proof_lifetime,
+      context.options.token_secret);
+  return status;
+}
+
+// As in SessionLogin::can_request_login, only an acknowledgement shows that the client has not
+// abandoned this login for the conflicting one.
+void LoginAdmission::send_request_if_due(GatewayContext& context, const PlayerChannel& channel,
+                                         Instant now) {
+  if (state_ == State::admitted || (state_ == State::lookup && character_ != ObjectId{}) ||
+      now < request_time_ || !context.definition.is_installed() ||
+      now - channel.get_receive_time() > GatewayTiming::liveness_timeout) {
+    return;
+  }
+  request_time_ = now + (is_queued() ? get_queue_refresh_interval(0)
+                                     : context.feeds.links.get_timing().input_resend_interval);
+  proto::AccountRequest request;
+  request.set_account(account_);
+  if (state_ != State::lookup) {
+    proto::AccountRequest::Admission& admission = *request.mutable_admission();
+    admission.set_character(
+        to_number(character_ != ObjectId{} ? character_ : requested_character_));
+    admission.set_priority(priority_);
+    admission.set_arrival(queue_entry_.arrival());
+    if (spent_ticket_) admission.set_spent_ticket(*spent_ticket_);
+    if (conflict_.character() != 0 && has_access_ &&
+        channel.get_acknowledged_byte_count() > conflict_byte_offset_) {
+      *admission.mutable_replaced_slot() = conflict_;
+    }
+  }
+  send_account_request(context, channel, std::move(request));
+}
+
+void LoginAdmission::handle_reply(const proto::AccountReply& reply, PlayerChannel& channel,
+                                  Instant now) {
+  characters_ = list_characters(reply);
+  if (character_ == ObjectId{}) choose_character(channel);
+  if (state_ == State::lookup || state_ == State::admitted) return;
+  state_ = reply.has_queued() ? State::queued : State::requesting;
+  if (reply.has_queued()) {
+    queue_entry_.MergeFrom(reply.queued());  // An unknown position keeps the last known one.
+    request_time_ = now + get_queue_refresh_interval(reply.queued().position());
+  } else if (reply.has_conflict() && (reply.conflict().character() != conflict_.character() ||
+                                      reply.conflict().ticket() != conflict_.ticket())) {
+    conflict_ = reply.conflict();
+    conflict_byte_offset_ = channel.get_sent_byte_count();
+  } else if (reply.needs_no_slot() || ObjectId{reply.slot().character()} == character_) {
+    state_ = State::admitted;
+    ticket_ = reply.has_slot() ? std::optional(reply.slot().ticket()) : std::nullopt;
+  }
+}
+
+void LoginAdmission::choose_character(PlayerChannel& channel) {
+  if (std::ranges::count(characters_, requested_character_) > 0) {
+    character_ = requested_character_;
+  } else if (requested_character_ == ObjectId{} || state_ == State::lookup) {
+    character_ = characters_.front();
+    if (characters_.size() > 1) expire_request();
+  } else {
+    channel.close_connection(
+        CloseMessage::REASON_REFUSED,
+        fmt::format("the user has no character {}", to_number(requested_character_)));
+  }
+}
+
+void LoginAdmission::skip_deleted_character(PlayerChannel& channel) {
+  const auto current = std::ranges::find(characters_, character_);
+  if (requested_character_ != ObjectId{} || characters_.end() - current <= 1) {
+    return channel.close_connection(CloseMessage::REASON_REFUSED,
+                                    fmt::format("character {} is deleted", to_number(character_)));
+  }
+  character_ = *std::next(current);
+  if (state_ != State::lookup) state_ = State::requesting;
+  spent_ticket_.reset();
+  has_access_ = false;
+  expire_request();
+}
+
+bool LoginAdmission::check_ticket(const Object& character, const proto::PlayerLimits& limits) {
+  has_access_ = true;
+  if (state_ == State::admitted && game::is_logged_out(character) &&
+      !game::is_ticket_usable(character, limits, ticket_)) {
+    state_ = State::requesting;
+    spent_ticket_ = character.data->input().ticket();
+  }
+  return state_ == State::admitted || state_ == State::lookup;
+}
+
+}  // namespace nimbara::gateway

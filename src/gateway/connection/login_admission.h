@@ -1,0 +1,60 @@
+// What a connection asks of shard 0: its character, and for a login a slot or an entry in the
+// queue. It outlasts the connection's sessions, and refers to no thread's state.
+#pragma once
+
+#include <optional>
+
+#include "auth/token.h"
+#include "gateway/connection/gateway_context.h"
+#include "gateway/connection/player_channel.h"
+
+namespace nimbara::gateway {
+
+class LoginAdmission {
+ public:
+  LoginAdmission() = default;
+  LoginAdmission(const GatewayContext& context, const TokenClaims& claims,
+                 const proto::ToGateway::Hello& hello);
+
+  // Returns ObjectId{} until shard 0 has answered.
+  [[nodiscard]] ObjectId get_character() const { return character_; }
+  [[nodiscard]] bool is_queued() const { return state_ == State::queued; }
+  [[nodiscard]] std::optional<std::uint64_t> get_ticket() const { return ticket_; }
+  // Requires is_queued.
+  [[nodiscard]] proto::QueueStatus make_queue_status(const GatewayContext& context) const;
+
+  void send_request_if_due(GatewayContext& context, const PlayerChannel& channel, Instant now);
+  void expire_request() { request_time_ = Instant::min(); }
+  // These two close the channel if the login has no character.
+  void handle_reply(const proto::AccountReply& reply, PlayerChannel& channel, Instant now);
+  void skip_deleted_character(PlayerChannel& channel);
+  // Call it once the token may control `character`. Returns whether the login may be sent.
+  [[nodiscard]] bool check_ticket(const Object& character, const proto::PlayerLimits& limits);
+
+ private:
+  enum class State : std::uint8_t {
+    lookup,  // A resumption or a service, which needs only the character.
+    requesting,
+    queued,
+    admitted,
+  };
+
+  void choose_character(PlayerChannel& channel);
+
+  State state_ = State::lookup;
+  std::string account_;
+  std::int32_t priority_ = 0;
+  ObjectId requested_character_{};  // By the client.
+  std::vector<ObjectId> characters_;
+  ObjectId character_{};
+  Instant request_time_ = Instant::min();
+  std::optional<std::uint64_t> ticket_;
+  std::optional<std::uint64_t> spent_ticket_;
+  proto::AccountReply::Queued queue_entry_;
+  // The slot of the login that this one would end, and the bytes sent before it was known.
+  proto::PlayerSlot conflict_;
+  std::uint64_t conflict_byte_offset_ = 0;
+  bool has_access_ = false;
+};
+
+}  // namespace nimbara::gateway

@@ -1,0 +1,247 @@
+#include "log/directory/slot_allocator.h"
+
+#include "log/directory/account_characters.h"
+#include "protocol/codec/districts.h"
+#include "protocol/codec/player_limits.h"
+
+namespace nimbara::shard {
+namespace {
+
+// A client whose gateway has failed together with the leader has reached another one by then.
+constexpr Duration collection_duration = 5s;
+constexpr Duration query_interval = 100ms;
+constexpr Duration slot_query_interval = 2s;  // Of one slot.
+constexpr int max_slice_size = 1'024;         // Of the slots in a query, and the grants in a poll.
+constexpr std::size_t max_queue_length = 200'000;
+
+void write_slot(ObjectId character, std::uint64_t ticket, proto::PlayerSlot& slot) {
+  slot.set_character(to_number(character));
+  slot.set_ticket(ticket);
+}
+
+}  // namespace
+
+void SlotAllocator::handle_request(ConnectionId connection, const proto::AccountRequest& request,
+                                   std::span<const ObjectId> characters, Instant now) {
+  const proto::AccountRequest::Admission& admission = request.admission();
+  proto::FromReplica message = make_account_reply(request.account(), request.request(), characters);
+  const ObjectId character = admission.character() == 0 && characters.size() == 1
+                                 ? characters.front()
+                                 : ObjectId{admission.character()};
+  if (std::ranges::count(characters, character) == 0) return peers_.send(connection, message);
+  if (characters.size() == 1 && !needs_slots_for_all(get_limits())) {
+    message.mutable_account_reply()->set_needs_no_slot(true);
+    return peers_.send(connection, message);
+  }
+  start_loading();
+  if (state_ == State::loading) return;
+  // Without an admission, the reply lets the gateway subscribe while the slot is being saved.
+  admit_login({.character = character,
+               .account = request.account(),
+               .requester = {connection, request.request()},
+               .priority = admission.priority(),
+               .arrival = admission.arrival(),
+               .spent_ticket = admission.spent_ticket()},
+              admission, characters, *message.mutable_account_reply(), now);
+  peers_.send(connection, message);
+}
+
+void SlotAllocator::admit_login(WaitingLogin login,
+                                const proto::AccountRequest::Admission& admission,
+                                std::span<const ObjectId> characters, proto::AccountReply& reply,
+                                Instant now) {
+  const ObjectId character = login.character;
+  if (admission.has_spent_ticket()) release_spent_slot(character, admission.spent_ticket(), now);
+  if (const auto entry = slots_.find(character); entry != slots_.end()) {
+    const std::uint64_t* saved_ticket = authority_.get_metadata().player_slots.find(character);
+    if (saved_ticket != nullptr && *saved_ticket == entry->second.ticket)
+      return write_slot(character, *saved_ticket, *reply.mutable_slot());
+    entry->second.login = std::move(login);
+  } else if (const auto conflict = find_conflict(characters); conflict != slots_.end()) {
+    auto& [other_character, slot] = *conflict;
+    write_slot(other_character, slot.ticket, *reply.mutable_conflict());
+    if (ObjectId{admission.replaced_slot().character()} != other_character ||
+        admission.replaced_slot().ticket() != slot.ticket) {
+      return;
+    }
+    slot.successor = std::move(login);
+    replaced_characters_.insert(other_character);
+  } else if (state_ == State::granting && queue_.get_length() == 0 && has_free_slot()) {
+    grant_slot(std::move(login), now);
+  } else {
+    queue_login(std::move(login), reply, now);
+  }
+}
+
+void SlotAllocator::queue_login(WaitingLogin login, proto::AccountReply& reply, Instant now) {
+  const WaitingLogin* earlier = queue_.find_login(login.character);
+  if (earlier == nullptr && queue_.get_length() >= max_queue_length) return reply.clear_character();
+  if (login.arrival == 0)
+    login.arrival = std::max<std::uint64_t>(last_arrival_ + 1, proposer_.get_world_time_us());
+  if (earlier != nullptr) login.arrival = std::min(login.arrival, earlier->arrival);
+  last_arrival_ = std::max(last_arrival_, login.arrival);
+  login.expiry_time =
+      now + get_queue_refresh_interval(queue_.get_length() + 1) + absent_client_timeout;
+  proto::AccountReply::Queued& queued = *reply.mutable_queued();
+  queued.set_arrival(login.arrival);
+  const std::size_t position = queue_.put_login(std::move(login));
+  if (state_ == State::collecting) return;
+  queued.set_position(position);
+  queued.set_length(queue_.get_length());
+}
+
+// An earlier ticket of the character is at most the index of the record that saved it. After a
+// restore it may be higher, which the gateway then reports as spent_ticket.
+void SlotAllocator::grant_slot(WaitingLogin login, Instant now) {
+  const ObjectId character = login.character;
+  queue_.erase_login(character);
+  const std::uint64_t ticket =
+      std::max(to_number(authority_.get_metadata().index), login.spent_ticket) + 1;
+  if (slots_.try_emplace(character, Slot{ticket, now + absent_client_timeout, std::move(login)})
+          .second) {
+    changed_characters_.insert(character);
+  }
+}
+
+void SlotAllocator::release_spent_slot(ObjectId character, std::uint64_t ticket, Instant now) {
+  const auto entry = slots_.find(character);
+  if (entry == slots_.end() || entry->second.ticket > ticket) return;
+  std::optional<WaitingLogin> successor = std::move(entry->second.successor);
+  slots_.erase(entry);
+  changed_characters_.insert(character);
+  replaced_characters_.erase(character);
+  if (successor) grant_slot(*std::move(successor), now);
+}
+
+// A character is online without a slot if it logged in before an edit set the limits. Its new slot
+// has the ticket that it has used, so the slot of an outdated report permits no login.
+void SlotAllocator::handle_report(const proto::SlotReport& report, Instant now) {
+  if (state_ < State::collecting) return;
+  for (const proto::PlayerSlot& online : report.online_characters()) {
+    const ObjectId character{online.character()};
+    if (slots_.try_emplace(character, Slot{online.ticket(), now}).second)
+      changed_characters_.insert(character);
+  }
+  for (const proto::PlayerSlot& offline : report.offline_characters())
+    release_spent_slot(ObjectId{offline.character()}, offline.ticket(), now);
+}
+
+void SlotAllocator::handle_applied(const proto::ChangePlayerSlots& change, Instant now) {
+  if (state_ == State::loading && change.ByteSizeLong() == 0) return load_slots(now);
+  for (const proto::PlayerSlot& granted : change.granted_slots()) {
+    const auto entry = slots_.find(ObjectId{granted.character()});
+    if (entry == slots_.end() || entry->second.ticket != granted.ticket()) continue;
+    const std::optional<WaitingLogin> login = std::exchange(entry->second.login, std::nullopt);
+    if (!login) continue;
+    proto::FromReplica message = make_account_reply(login->account, login->requester.request,
+                                                    list_characters(authority_, login->account));
+    *message.mutable_account_reply()->mutable_slot() = granted;
+    peers_.send(login->requester.connection, message);
+  }
+}
+
+std::vector<proto::SlotQuery> SlotAllocator::take_queries(Instant now) {
+  std::vector<proto::SlotQuery> queries;
+  if (!replaced_characters_.empty()) queries.emplace_back().set_ends_logins(true);
+  for (const ObjectId character : std::exchange(replaced_characters_, {}))
+    write_slot(character, slots_.at(character).ticket, *queries.back().add_slots());
+  if (now < query_time_) return queries;
+  query_time_ = now + query_interval;
+  proto::SlotQuery query;
+  for (int count = 0; count < max_slice_size; ++count) {
+    const auto entry = slots_.upper_bound(last_queried_character_);
+    last_queried_character_ = entry == slots_.end() ? ObjectId{} : entry->first;
+    if (entry == slots_.end()) break;
+    if (now < entry->second.query_time) continue;
+    entry->second.query_time = now + slot_query_interval;
+    if (authority_.get_state().keys.has_key(entry->first)) {
+      write_slot(entry->first, entry->second.ticket, *query.add_slots());
+    } else {
+      release_spent_slot(entry->first, UINT64_MAX, now);
+    }
+  }
+  if (!query.slots().empty()) queries.push_back(std::move(query));
+  return queries;
+}
+
+Instant SlotAllocator::poll(Instant now) {
+  if (ShardId{authority_.get_metadata().definition->shard()} == directory_shard &&
+      (needs_slots_for_all(get_limits()) || get_limits().max_character_count() > 1)) {
+    start_loading();
+  }
+  if (state_ < State::collecting) return Instant::max();
+  if (now >= collection_end_time_) state_ = State::granting;
+  queue_.erase_expired_logins(now);
+  const auto can_grant = [&] {
+    return state_ == State::granting && queue_.get_length() > 0 && has_free_slot();
+  };
+  for (int count = 0; count < max_slice_size && can_grant(); ++count) {
+    WaitingLogin login = queue_.take_first_login();
+    // Otherwise its next request learns of the conflict.
+    if (find_conflict(list_characters(authority_, login.account)) == slots_.end())
+      grant_slot(std::move(login), now);
+  }
+  propose_changes();
+  return can_grant() ? now : now + query_interval;
+}
+
+void SlotAllocator::describe_slots(proto::Status& status) const {
+  status.set_player_slot_count(slots_.size());
+  status.set_queued_login_count(queue_.get_length());
+}
+
+bool SlotAllocator::has_free_slot() const {
+  return get_limits().max_player_count() == 0 || slots_.size() < get_limits().max_player_count();
+}
+
+SlotAllocator::SlotMap::iterator SlotAllocator::find_conflict(
+    std::span<const ObjectId> characters) {
+  auto oldest = slots_.end();
+  std::uint32_t slot_count = 0;
+  for (const ObjectId character : characters) {
+    const auto entry = slots_.find(character);
+    if (entry == slots_.end()) continue;
+    if (slot_count++ == 0 || entry->second.ticket < oldest->second.ticket) oldest = entry;
+  }
+  return slot_count >= get_max_online_character_count(get_limits()) ? oldest : slots_.end();
+}
+
+// A leader may restart its service within one term, with records in flight.
+void SlotAllocator::start_loading() {
+  if (state_ != State::unused) return;
+  state_ = State::loading;
+  proto::Record record;
+  record.mutable_change_player_slots();
+  proposer_.propose(std::move(record));
+}
+
+void SlotAllocator::load_slots(Instant now) {
+  const SharedIdMap<std::uint64_t>& saved = authority_.get_metadata().player_slots;
+  for (const ObjectId character : saved.collect_sorted_ids())
+    slots_.emplace_hint(slots_.end(), character,
+                        Slot{*saved.find(character), now + absent_client_timeout});
+  state_ = has_free_slot() ? State::granting : State::collecting;
+  collection_end_time_ = now + collection_duration;
+}
+
+// While logins wait, a release is saved only together with the grant that follows it. So the next
+// leader finds the city full, and collects the queue too.
+void SlotAllocator::propose_changes() {
+  const auto is_granted = [&](ObjectId character) { return slots_.contains(character); };
+  if (changed_characters_.empty() ||
+      (state_ == State::collecting && std::ranges::none_of(changed_characters_, is_granted))) {
+    return;
+  }
+  proto::Record record;
+  proto::ChangePlayerSlots& change = *record.mutable_change_player_slots();
+  for (const ObjectId character : std::exchange(changed_characters_, {})) {
+    if (is_granted(character)) {
+      write_slot(character, slots_.at(character).ticket, *change.add_granted_slots());
+    } else {
+      change.add_released_characters(to_number(character));
+    }
+  }
+  proposer_.propose(std::move(record));
+}
+
+}  // namespace nimbara::shard

@@ -1,0 +1,76 @@
+// Enforces the world's player limits, on the leader of shard 0. A login gets its ticket only once
+// its slot is saved, so the limits hold under every later leader. The queue is not saved: gateways
+// repeat its entries, each with its arrival.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "log/directory/login_queue.h"
+#include "log/peers/peer_table.h"
+#include "log/pipeline/record_proposer.h"
+#include "protocol/shard.pb.h"
+
+namespace nimbara::shard {
+
+class SlotAllocator {
+ public:
+  SlotAllocator(const Authority& authority, PeerTable& peers, RecordProposer& proposer)
+      : authority_(authority), peers_(peers), proposer_(proposer) {}
+
+  // `request` has an admission, and `characters` is the nonempty list of its account.
+  void handle_request(ConnectionId connection, const proto::AccountRequest& request,
+                      std::span<const ObjectId> characters, Instant now);
+  void handle_report(const proto::SlotReport& report, Instant now);
+  void handle_applied(const proto::ChangePlayerSlots& change, Instant now);
+  // Returns what every shard must be asked now.
+  [[nodiscard]] std::vector<proto::SlotQuery> take_queries(Instant now);
+  [[nodiscard]] Instant poll(Instant now);
+  void describe_slots(proto::Status& status) const;
+
+ private:
+  enum class State : std::uint8_t {
+    unused,      // No login has needed a slot.
+    loading,     // An empty record is in flight, after which no earlier change is unapplied.
+    collecting,  // The city was full, so the former leader's queue must arrive before any grant.
+    granting,
+  };
+  struct Slot {
+    std::uint64_t ticket = 0;
+    Instant query_time;
+    std::optional<WaitingLogin> login;      // Waits until the slot is saved.
+    std::optional<WaitingLogin> successor;  // The same user's login, which gets the slot next.
+  };
+  using SlotMap = std::map<ObjectId, Slot>;
+
+  [[nodiscard]] const proto::PlayerLimits& get_limits() const {
+    return authority_.get_metadata().definition->player_limits();
+  }
+  [[nodiscard]] bool has_free_slot() const;
+  // Returns the oldest slot of a user that may have no further one, or the end.
+  [[nodiscard]] SlotMap::iterator find_conflict(std::span<const ObjectId> characters);
+  void admit_login(WaitingLogin login, const proto::AccountRequest::Admission& admission,
+                   std::span<const ObjectId> characters, proto::AccountReply& reply, Instant now);
+  void queue_login(WaitingLogin login, proto::AccountReply& reply, Instant now);
+  void grant_slot(WaitingLogin login, Instant now);
+  // `character` has been offline with `ticket`.
+  void release_spent_slot(ObjectId character, std::uint64_t ticket, Instant now);
+  void start_loading();
+  void load_slots(Instant now);
+  void propose_changes();
+
+  const Authority& authority_;
+  PeerTable& peers_;
+  RecordProposer& proposer_;
+  State state_ = State::unused;
+  Instant collection_end_time_;
+  SlotMap slots_;                          // Including the unsaved changes.
+  std::set<ObjectId> changed_characters_;  // Since the last proposal.
+  LoginQueue queue_;
+  std::uint64_t last_arrival_ = 0;
+  std::set<ObjectId> replaced_characters_;  // For the next query.
+  ObjectId last_queried_character_{};
+  Instant query_time_;
+};
+
+}  // namespace nimbara::shard

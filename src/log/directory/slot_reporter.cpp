@@ -1,0 +1,91 @@
+#include "log/directory/slot_reporter.h"
+
+#include "protocol/codec/districts.h"
+#include "protocol/codec/player_limits.h"
+
+namespace nimbara::shard {
+namespace {
+
+constexpr int max_slice_size = 1'024;
+constexpr Duration slice_interval = 100ms;
+constexpr Duration pass_interval = 2s;
+
+void write_character(const Object& character, proto::PlayerSlot& slot) {
+  slot.set_character(to_number(character.id));
+  slot.set_ticket(character.data->input().ticket());
+}
+
+}  // namespace
+
+void SlotReporter::handle_query(const proto::SlotQuery& query) {
+  for (const proto::PlayerSlot& slot : query.slots()) {
+    const ObjectId id{slot.character()};
+    if (!query.ends_logins() && authority_.get_tally().get_online_players().contains(id)) continue;
+    const Object* character = authority_.get_store().find(id);
+    if (character == nullptr) continue;
+    const proto::InputState& state = character->data->input();
+    if (!is_online_player(*character) && state.ticket() >= slot.ticket()) {
+      write_character(*character, *report_.add_offline_characters());
+      continue;
+    }
+    proto::Input input;
+    input.set_character(slot.character());
+    input.mutable_revocation()->set_ticket(slot.ticket());
+    input.mutable_revocation()->set_ends_login(query.ends_logins());
+    router_.route_input(std::move(input));
+  }
+}
+
+void SlotReporter::handle_applied(const proto::Record& record) {
+  const bool reports_all =
+      needs_slots_for_all(authority_.get_metadata().definition->player_limits());
+  for (const proto::Transaction& transaction : record.session_record().batch().transactions()) {
+    for (const proto::Operation& operation : transaction.operations()) {
+      if (!operation.has_change_login()) continue;
+      const Object* character =
+          authority_.get_store().find(ObjectId{operation.change_login().character()});
+      if (character != nullptr && !is_online_player(*character) &&
+          (reports_all || character->data->input().ticket() != 0)) {
+        write_character(*character, *report_.add_offline_characters());
+      }
+    }
+  }
+}
+
+Instant SlotReporter::poll(Instant now) {
+  const proto::WorldDefinition& definition = *authority_.get_metadata().definition;
+  const std::vector<proto::SlotQuery> queries = allocator_.take_queries(now);
+  for (const proto::SlotQuery& query : queries) {
+    handle_query(query);
+    proto::ShardMessage message;
+    *message.mutable_slot_query() = query;
+    for (std::uint32_t shard = 0; shard < get_shard_count(definition); ++shard) {
+      if (shard != definition.shard()) links_.send(ShardId{shard}, message);
+    }
+  }
+  const bool reports_all = needs_slots_for_all(definition.player_limits());
+  if (reports_all && now >= report_time_) report_online_characters(now);
+  if (report_.online_characters_size() + report_.offline_characters_size() > 0) {
+    proto::ShardMessage message;
+    *message.mutable_slot_report() = std::exchange(report_, {});
+    ShardId{definition.shard()} == directory_shard
+        ? allocator_.handle_report(message.slot_report(), now)
+        : links_.send(directory_shard, std::move(message));
+  }
+  if (!queries.empty()) return now;  // The next poll flushes the revocations.
+  return reports_all ? report_time_ : Instant::max();
+}
+
+void SlotReporter::report_online_characters(Instant now) {
+  const HashSet<ObjectId>& online_ids = authority_.get_tally().get_online_players();
+  if (unreported_characters_.empty())
+    unreported_characters_.assign(online_ids.begin(), online_ids.end());
+  for (int count = 0; count < max_slice_size && !unreported_characters_.empty(); ++count) {
+    if (const ObjectId id = unreported_characters_.back(); online_ids.contains(id))
+      write_character(authority_.get_store().get(id), *report_.add_online_characters());
+    unreported_characters_.pop_back();
+  }
+  report_time_ = now + (unreported_characters_.empty() ? pass_interval : slice_interval);
+}
+
+}  // namespace nimbara::shard

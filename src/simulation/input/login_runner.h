@@ -1,0 +1,35 @@
+// Runs the transactions that change a login, with the scripts that may refuse them.
+#pragma once
+
+#include <map>
+
+#include "simulation/scripts/script_system.h"
+
+namespace nimbara::simulation {
+
+class LoginRunner {
+ public:
+  LoginRunner(SessionContext& context, PartitionWriter& writer, ScriptSystem& scripts)
+      : context_(context), writer_(writer), scripts_(scripts) {}
+
+  // `input` is a revocation, a login at the character's login_epoch, or otherwise a logout. It may
+  // have no effect; its sender repeats it.
+  void apply_input(ObjectId id, const proto::Input& input);
+  // Returns the logins whose handlers have waited, and can run again.
+  [[nodiscard]] std::vector<proto::Input> poll_waiting_logins();
+
+ private:
+  void apply_login(ObjectId id, const proto::Input& input);
+  // Returns false if the login must be dropped.
+  [[nodiscard]] bool prepare_character(ObjectId id, const proto::Input::Login& login);
+  [[nodiscard]] bool finish_creation(ObjectId id);
+  void run_hooks(ObjectId id, const proto::Input& input);
+  void run_rule(game::Transaction& transaction, const proto::Input::Login& login);
+
+  SessionContext& context_;
+  PartitionWriter& writer_;
+  ScriptSystem& scripts_;
+  std::map<ObjectId, proto::Input> waiting_logins_;  // Outdated without a login job.
+};
+
+}  // namespace nimbara::simulation
