@@ -81,6 +81,33 @@ proto::Action parse_action(const char* json) {
   return action;
 }
 
+ClientOptions convert_options(const nimbara_options& source) {
+  if (source.size < sizeof(nimbara_options)) {
+    throw std::runtime_error(
+        fmt::format("options.size is {}; expected {}", source.size, sizeof(nimbara_options)));
+  }
+  ClientOptions options{.character = ObjectId{source.character}};
+  if (source.token != nullptr || source.get_token == nullptr)
+    options.token = require_pointer(source.token, "token");
+  for (const char* gateway :
+       std::span(require_pointer(source.gateways, "gateways"), source.gateway_count)) {
+    options.gateway_addresses.emplace_back(require_pointer(gateway, "a gateway"));
+  }
+  if (source.get_token != nullptr) {
+    options.get_token = [get_token = source.get_token, user_data = source.user_data] {
+      const char* token = get_token(user_data);
+      return token == nullptr ? std::nullopt : std::optional<std::string>(token);
+    };
+  }
+  if (source.character_request_json == nullptr) return options;
+  const auto status = google::protobuf::util::JsonStringToMessage(
+      source.character_request_json, &options.character_request.emplace());
+  if (!status.ok())
+    throw std::runtime_error("character_request_json is not a CharacterRequest: " +
+                             status.ToString());
+  return options;
+}
+
 }  // namespace
 }  // namespace nimbara
 
@@ -92,12 +119,16 @@ const char* nimbara_get_last_error() { return nimbara::last_error.data(); }
 
 nimbara_client* nimbara_create_client(const char* const* gateways, size_t gateway_count,
                                       const char* token) {
+  const nimbara_options options{.size = sizeof(nimbara_options),
+                                .gateways = gateways,
+                                .gateway_count = gateway_count,
+                                .token = token};
+  return nimbara_create_client_with_options(&options);
+}
+
+nimbara_client* nimbara_create_client_with_options(const nimbara_options* options) {
   return catch_errors([&] {
-    nimbara::ClientOptions options{.token = require_pointer(token, "token")};
-    for (const char* gateway : std::span(require_pointer(gateways, "gateways"), gateway_count)) {
-      options.gateway_addresses.emplace_back(require_pointer(gateway, "a gateway"));
-    }
-    return new nimbara_client(std::move(options));
+    return new nimbara_client(nimbara::convert_options(*require_pointer(options, "options")));
   });
 }
 

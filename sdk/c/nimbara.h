@@ -57,6 +57,8 @@ enum nimbara_event_type {
   NIMBARA_EVENT_LOGGED_IN = 1,      /* name: the gateway. */
   NIMBARA_EVENT_SWITCHED = 2,       /* name: the gateway. */
   NIMBARA_EVENT_SESSION_ENDED = 3,  /* name: the reason, such as "logged_out"; text: the detail. */
+  NIMBARA_EVENT_QUEUE = 20,         /* code: the position, from 1; sequence: the queue's length. */
+  NIMBARA_EVENT_CHARACTERS = 21,    /* object: the created one; text: a CharacterList. */
   NIMBARA_EVENT_OBJECT_REMOVED = 4, /* object. */
   /* The object is new to the view, or its public state is. object; text: its PublicState. */
   NIMBARA_EVENT_OBJECT_STATE = 5,
@@ -91,12 +93,28 @@ typedef struct nimbara_update {
   const nimbara_velocity* velocities; /* One for each of `objects`. */
 } nimbara_update;
 
+/* Set `size` to sizeof(nimbara_options), and the unused members to 0. */
+typedef struct nimbara_options {
+  size_t size;
+  const char* const* gateways;
+  size_t gateway_count;
+  const char* token;
+  /* Called inside nimbara_poll if `token` is NULL, and when a gateway rejects the token. While it
+   * returns NULL, it is called again. The result is copied. */
+  const char* (*get_token)(void* user_data);
+  void* user_data;
+  uint64_t character; /* 0 for the user's oldest one, which is created if there is none. */
+  /* A CharacterRequest, such as {"create": {"name": "Ada"}}, to send instead of a login. */
+  const char* character_request_json;
+} nimbara_options;
+
 /* Returns the cause of this thread's latest failure; valid until the next failure. */
 const char* nimbara_get_last_error(void);
 
 /* Starts a login. Each gateway is "ws[s]://HOST[:PORT][/PATH]". NULL on failure. */
 nimbara_client* nimbara_create_client(const char* const* gateways, size_t gateway_count,
                                       const char* token);
+nimbara_client* nimbara_create_client_with_options(const nimbara_options* options);
 /* Closes the connections without a logout. Accepts NULL. */
 void nimbara_destroy_client(nimbara_client* client);
 

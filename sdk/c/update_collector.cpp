@@ -129,6 +129,24 @@ void UpdateCollector::handle_game_event(const GameEvent& event) {
 
 void UpdateCollector::handle_event_gap() { add_event({.type = NIMBARA_EVENT_GAME_GAP}); }
 
+void UpdateCollector::handle_queue_position(std::uint32_t position, std::uint32_t length) {
+  add_event({.type = NIMBARA_EVENT_QUEUE, .code = position, .sequence = length});
+}
+
+void UpdateCollector::handle_characters(const proto::CharacterList& list) {
+  std::vector<std::string> elements;
+  for (const proto::CharacterList::Character& character : list.characters()) {
+    elements.push_back(fmt::format(
+        R"({{"id":"{}","number":{},"public_state":{},"balance":"{}","is_online":{},"is_unavailable":{}}})",
+        character.id(), character.number(),
+        format_bytes<proto::PublicState>(character.public_state()), character.balance(),
+        character.is_online(), character.is_unavailable()));
+  }
+  add_event({.type = NIMBARA_EVENT_CHARACTERS, .object = list.created_character()},
+            fmt::format(R"({{"characters":[{}],"max_character_count":{}}})",
+                        fmt::join(elements, ","), list.max_character_count()));
+}
+
 void UpdateCollector::handle_connection_event(const ConnectionEvent& event) {
   using Type = ConnectionEvent::Type;
   if (event.type == Type::logged_in)

@@ -36,6 +36,8 @@ class UpdateCollector final : public ClientObserver {
   void handle_inspection(const Inspection& inspection) override;
   void handle_game_event(const GameEvent& event) override;
   void handle_event_gap() override;
+  void handle_queue_position(std::uint32_t position, std::uint32_t length) override;
+  void handle_characters(const proto::CharacterList& list) override;
   void handle_connection_event(const ConnectionEvent& event) override;
 
  private:

@@ -227,6 +227,15 @@ class Client::Session final : private sdk::GatewayPair::Listener {
     if (state_ != State::ended) observer_.handle_connection_event(event);
   }
 
+  void handle_queue_position(std::uint32_t position, std::uint32_t length) override {
+    observer_.handle_queue_position(position, length);
+  }
+
+  void handle_characters(const proto::CharacterList& list) override {
+    observer_.handle_characters(list);
+    end_session(SessionEndReason::logged_out, "the request is answered");
+  }
+
   void end_session(SessionEndReason reason, const std::string& detail) override {
     if (std::exchange(state_, State::ended) == State::ended) return;
     // A gateway that took over during the logout knows only that the session is over.

@@ -9,14 +9,15 @@
 
 #include "client_state.h"
 #include "core/process.h"
+#include "protocol/client.pb.h"
 
 namespace nimbara {
 
 struct ClientOptions {
   std::vector<std::string> gateway_addresses;  // "ws://HOST:PORT"; the first one used is random.
   std::string token;
-  // From Client::export_actions of an earlier session of the account. They are resent with the same
-  // sequences, so each applies at most once and its result is reported.
+  // From Client::export_actions of an earlier session of the character. They are resent with the
+  // same sequences, so each applies at most once and its result is reported.
   ActionBacklog backlog;
   // A connection without a message for this long, and for twice its longest recent gap, becomes the
   // standby. Gateways send heartbeats. The default outlasts a slot and one TCP retransmission
@@ -24,6 +25,12 @@ struct ClientOptions {
   Duration silence_timeout = 290ms;
   // With it, the view has only the character and its coupled group. The gateway still sends all.
   bool decodes_only_own_group = false;
+  ObjectId character{};  // By default the user's oldest one, which is created if there is none.
+  // Called inside poll if `token` is empty, and when a gateway rejects the token, as after a long
+  // queue. While it returns nothing, it is called again every 50 ms.
+  std::function<std::optional<std::string>()> get_token{};
+  // The client sends this request instead of a login, and then ends its session.
+  std::optional<proto::CharacterRequest> character_request{};
 };
 
 // The methods run inside Client::handle_message, handle_disconnect and poll, after the client's
@@ -45,6 +52,10 @@ class ClientObserver {
   virtual void handle_game_event(const GameEvent& /*event*/) {}
   // Events may have been lost, because they were too old when the client could receive them.
   virtual void handle_event_gap() {}
+  // On each change while the login waits for a slot in a full city. `position` starts at 1.
+  virtual void handle_queue_position(std::uint32_t /*position*/, std::uint32_t /*length*/) {}
+  // The answer to ClientOptions::character_request.
+  virtual void handle_characters(const proto::CharacterList& /*list*/) {}
   virtual void handle_connection_event(const ConnectionEvent& /*event*/) {}
 };
 

@@ -22,6 +22,8 @@ const char* get_reason_name(SessionEndReason reason) {
       return "banned";
     case SessionEndReason::not_allowlisted:
       return "not_allowlisted";
+    case SessionEndReason::refused:
+      return "refused";
     case SessionEndReason::none:
       break;
   }

@@ -130,6 +130,7 @@ enum class SessionEndReason : std::uint8_t {
   kicked,  // By staff; ConnectionEvent::detail has the reason, as for a ban.
   banned,
   not_allowlisted,
+  refused,  // A login or a character request; ConnectionEvent::detail has the cause.
 };
 
 // Returns the enumerator's name.

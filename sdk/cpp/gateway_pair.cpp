@@ -10,6 +10,8 @@ namespace {
 using Close = proto::FromGateway::Close;
 using ReadStatus = GatewayConnection::ReadStatus;
 
+constexpr Duration token_poll_interval = 50ms;
+
 bool has_id(const std::optional<GatewayConnection>& connection, ConnectionId id) {
   return connection && connection->get_id() == id;
 }
@@ -30,6 +32,8 @@ SessionEndReason to_end_reason(Close::Reason reason) {
       return SessionEndReason::banned;
     case Close::REASON_NOT_ALLOWLISTED:
       return SessionEndReason::not_allowlisted;
+    case Close::REASON_REFUSED:
+      return SessionEndReason::refused;
     default:
       return SessionEndReason::protocol_error;
   }
@@ -103,6 +107,8 @@ Instant GatewayPair::poll() {
   const bool needs_standby =
       proof_ && !standby_ && chooser_.has_alternative(get_advertised_active_address());
   if (is_closed_ || (active_ && !needs_standby)) return deadline;
+  if (!tokens_.poll_token()) return std::min(deadline, now + token_poll_interval);
+  if (is_closed_) return deadline;
   if (now >= redials_.get_dial_time()) dial_connection();
   return std::min(deadline, redials_.get_dial_time());
 }
@@ -119,11 +125,21 @@ proto::ToGateway GatewayPair::make_hello() const {
   proto::ToGateway message;
   proto::ToGateway::Hello& hello = *message.mutable_hello();
   hello.set_protocol_version(client_protocol_version);
-  hello.set_token(options_.token);
+  hello.set_token(tokens_.get_token());
   hello.set_follows_advice(true);
   hello.set_accepts_redirect(!proof_ && accepts_redirect_);
   hello.set_login_id(proof_ ? 0 : login_id_);
-  if (proof_) *hello.mutable_session() = *proof_;
+  if (proof_) {
+    *hello.mutable_session() = *proof_;
+    return message;
+  }
+  hello.set_character(to_number(options_.character));
+  if (queue_status_) *hello.mutable_queue_proof() = queue_status_->proof();
+  if (options_.character_request) *hello.mutable_character_request() = *options_.character_request;
+  if (hello.character_request().has_create() &&
+      hello.character_request().create().creation_id() == 0)
+    hello.mutable_character_request()->mutable_create()->set_creation_id(std::uint64_t{login_id_} +
+                                                                         1);
   return message;
 }
 
@@ -163,6 +179,9 @@ void GatewayPair::handle_active_message(GatewayConnection& active, std::string_v
     handle_advice(message.advice());
   } else if (message.has_heartbeat() && !proof_) {
     active.send_ping(shard_);  // A login that replaces another one waits for an acknowledgement.
+    if (message.heartbeat().has_queue()) handle_queue_status(message.heartbeat().queue());
+  } else if (message.has_characters()) {
+    listener_.handle_characters(message.characters());
   } else if (message.has_redundancy_offer()) {
     proto::ToGateway hello = make_hello();
     hello.mutable_hello()->set_redundancy_key(message.redundancy_offer().key());
@@ -172,6 +191,7 @@ void GatewayPair::handle_active_message(GatewayConnection& active, std::string_v
     resume_point_.record_frame(frame);
     if (frame.has_welcome()) {
       proof_ = frame.welcome().session();
+      tokens_.record_acceptance();
       policy_.record_welcome(active);
       redials_.record_welcome();
     }
@@ -192,12 +212,14 @@ void GatewayPair::handle_standby_message(GatewayConnection& standby, std::string
   const ReadStatus status = standby.read_message(bytes, message);
   if (status == ReadStatus::consumed) return;
   if (status == ReadStatus::malformed || !message.has_heartbeat()) {
+    if (message.close().reason() == Close::REASON_TOKEN_REJECTED) tokens_.renew_token();
     environment_.close(standby.get_id());
     drop_standby(message.close().detail(), was_ready);
     return;
   }
   if (active_) policy_.record_heartbeat(message.heartbeat(), standby, *active_, shard_);
   if (was_ready) return;
+  tokens_.record_acceptance();
   redials_.restart_backoff();
   if (standby.get_shard() != shard_) standby.send_ping(shard_);
   listener_.handle_event({ConnectionEvent::Type::standby_ready, get_standby_address()});
@@ -230,8 +252,19 @@ void GatewayPair::handle_advice(const proto::FromGateway::Advice& advice) {
   if (is_redirected_ && redials_.has_slow_answer()) chooser_.clear_avoidance();
 }
 
+void GatewayPair::handle_queue_status(const proto::QueueStatus& status) {
+  const auto previous = std::exchange(queue_status_, std::make_unique<proto::QueueStatus>(status));
+  tokens_.record_acceptance();
+  redials_.record_welcome();
+  if (status.position() != 0 && (!previous || previous->position() != status.position() ||
+                                 previous->length() != status.length())) {
+    listener_.handle_queue_position(status.position(), status.length());
+  }
+}
+
 void GatewayPair::handle_close(const Close& close) {
-  if (close.reason() != Close::REASON_UNAVAILABLE) {
+  const bool is_renewing = close.reason() == Close::REASON_TOKEN_REJECTED && tokens_.renew_token();
+  if (close.reason() != Close::REASON_UNAVAILABLE && !is_renewing) {
     listener_.end_session(to_end_reason(close.reason()), close.detail());
   } else if (active_) {
     environment_.close(active_->get_id());

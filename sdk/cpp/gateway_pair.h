@@ -12,6 +12,7 @@
 #include "redial_schedule.h"
 #include "redundant_connection.h"
 #include "switch_policy.h"
+#include "token_source.h"
 
 namespace nimbara::sdk {
 
@@ -26,6 +27,8 @@ class GatewayPair {
     [[nodiscard]] virtual Tick get_character_tick() const = 0;
     virtual void handle_frame(const proto::Frame& frame) = 0;
     virtual void handle_event(const ConnectionEvent& event) = 0;
+    virtual void handle_queue_position(std::uint32_t position, std::uint32_t length) = 0;
+    virtual void handle_characters(const proto::CharacterList& list) = 0;
     virtual void end_session(SessionEndReason reason, const std::string& detail) = 0;
   };
 
@@ -62,6 +65,7 @@ class GatewayPair {
   void handle_standby_message(GatewayConnection& standby, std::string_view bytes);
   void handle_candidate_message(GatewayConnection& candidate, std::string_view bytes);
   void handle_advice(const proto::FromGateway::Advice& advice);
+  void handle_queue_status(const proto::QueueStatus& status);
   void handle_close(const proto::FromGateway::Close& close);
   void swap_connections();
   void drop_active(const std::string& detail);
@@ -103,6 +107,8 @@ class GatewayPair {
   ResumePoint resume_point_;
   std::uint32_t shard_ = 0;  // Of the character, according to the active gateway.
   std::uint64_t received_byte_count_ = 0;
+  TokenSource tokens_{options_};
+  std::unique_ptr<proto::QueueStatus> queue_status_;  // The latest one.
 };
 
 }  // namespace nimbara::sdk

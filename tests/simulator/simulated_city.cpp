@@ -96,10 +96,13 @@ SimulatedCity::Player& SimulatedCity::add_player(ObjectId character, bool is_pri
 
 ClientOptions SimulatedCity::make_client_options(ObjectId character, bool is_privileged,
                                                  bool is_service) const {
-  const WallTime expiry_time = replicas.front().host->get_wall_time() + 24h;
-  return {gateway_addresses_,
-          sign_token({get_account_name(character), expiry_time, is_privileged, is_service},
-                     token_secret)};
+  return make_client_options({get_account_name(character), {}, is_privileged, is_service});
+}
+
+ClientOptions SimulatedCity::make_client_options(TokenClaims claims) const {
+  if (claims.expiry_time == WallTime{})
+    claims.expiry_time = replicas.front().host->get_wall_time() + 24h;
+  return {gateway_addresses_, sign_token(claims, token_secret)};
 }
 
 SimulatedCity::Replica* SimulatedCity::find_leader(ShardId shard) {

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "auth/token.h"
 #include "simulator/memory_file_system.h"
 #include "simulator/simulated_cluster.h"
 #include "tests/simulator/log_observer.h"
@@ -56,6 +57,8 @@ class SimulatedCity {
   // Returns every gateway's address, and a token.
   [[nodiscard]] ClientOptions make_client_options(ObjectId character, bool is_privileged = true,
                                                   bool is_service = false) const;
+  // Without an expiry_time the token lasts for a day.
+  [[nodiscard]] ClientOptions make_client_options(TokenClaims claims) const;
 
   [[nodiscard]] Replica* find_leader(ShardId shard = {});
   // Returns whether every member of `shard` runs, is a verified voter, and has applied `index`.

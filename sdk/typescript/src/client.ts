@@ -1,5 +1,4 @@
 // A player's connection to the city. docs/typescript-client.md is the manual.
-import { DefaultWebSocket } from "#web_socket";
 import {
   type ActionBacklog,
   type ActionMessage,
@@ -10,7 +9,7 @@ import { type Actions, createActions, getId, type Reference } from "./actions.js
 import { makeShot, type Ray } from "./combat.js";
 import { Emitter } from "./emitter.js";
 import type { Request } from "./gateway_connection.js";
-import { type ConnectionEvent, GatewayPair } from "./gateway_pair.js";
+import { type ConnectionEvent, type ConnectionOptions, GatewayPair } from "./gateway_pair.js";
 import type { Location, LocationInput, Pose, VectorInput } from "./geometry.js";
 import { Movement, type Steering } from "./movement.js";
 import { fetchLevel, formatLevelUrl, type Level } from "./level.js";
@@ -26,21 +25,23 @@ import * as proto from "./protocol.js";
 import { SessionEndedError, type SessionEndReason } from "./session_end.js";
 import { configureTextDecoding, decodeValue, type ObjectId, type Value } from "./values.js";
 import { createServiceCharacter, View } from "./view.js";
-import type { WebSocketConstructor } from "./web_socket.js";
 import { areWorldsEqual, decodeWorld, type World } from "./world.js";
 
-export interface ClientOptions {
-  /** "ws[s]://HOST[:PORT][/PATH]". The first one used is random. */
-  gateways: readonly string[];
-  token: string;
-  /** From exportActions of an earlier session. Each action applies at most once. */
+export interface QueuePosition {
+  /** From 1. It may rise when logins with a higher priority arrive. */
+  position: number;
+  length: number;
+}
+
+export interface ClientOptions extends ConnectionOptions {
+  /** From listCharacters. By default the user's oldest one, which is created if there is none. */
+  character?: ObjectId;
+  /** From exportActions of an earlier session of the character. Each action applies at most once. */
   backlog?: ActionBacklog;
-  /** An active connection without progress for this long becomes the standby. 290 by default. */
-  silenceTimeoutMs?: number;
-  /** 30,000 by default. After the login the client redials without a limit. */
+  /** 30,000 by default, without time in the queue. After the login the client redials without a limit. */
   loginTimeoutMs?: number;
-  /** The browser's by default, or that of the package `ws` in Node. */
-  WebSocket?: WebSocketConstructor;
+  /** Called on each change while the login waits for a slot in a full city. */
+  onQueue?: (position: QueuePosition) => void;
 }
 
 /** Chat, or an event of a script. */
@@ -113,18 +114,28 @@ export class Client extends Emitter<ClientEvents> {
   constructor(options: ClientOptions) {
     super();
     configureTextDecoding();
-    const { token, silenceTimeoutMs = 290, loginTimeoutMs = 30_000 } = options;
+    const { character, loginTimeoutMs = 30_000 } = options;
     const addresses = options.gateways;
     this.#firstGateway = addresses[0] ?? "";
-    const Socket = options.WebSocket ?? DefaultWebSocket;
+    const timeoutDetail = `no gateway of ${addresses.join(", ")} completed the login in ${loginTimeoutMs} ms`;
+    const startLoginTimer = () => setTimeout(() => this.#expireLogin(timeoutDetail), loginTimeoutMs);
+    let lastPosition: QueuePosition | undefined;
     this.#queue = new ActionQueue(this.#sendRequest, options.backlog);
     this.#gateways = new GatewayPair(
-      { addresses, token, silenceTimeout: silenceTimeoutMs, Socket },
+      options,
+      { character },
       {
         getCharacterTick: () => this.#login?.character.tick ?? 0,
         handleActivation: () => this.#resendInputs(),
         handleFrame: (frame) => this.#applyFrame(frame),
         handleConnectionEvent: (event) => this.emit("connection", event),
+        handleQueueStatus: ({ position, length }) => {
+          clearTimeout(this.#timer);
+          this.#timer = startLoginTimer();
+          if (position === 0 || (position === lastPosition?.position && length === lastPosition.length)) return;
+          const queuePosition = (lastPosition = { position, length });
+          queueMicrotask(() => options.onQueue?.({ ...queuePosition }));
+        },
         endSession: (reason, detail) => this.#endSession(reason, detail),
       },
     );
@@ -135,8 +146,7 @@ export class Client extends Emitter<ClientEvents> {
     });
     this.ready.catch(() => undefined); // The caller may rely on `ended` instead.
     this.#gateways.checkConnections();
-    const detail = `no gateway of ${addresses.join(", ")} completed the login in ${loginTimeoutMs} ms`;
-    this.#timer = setTimeout(() => this.#expireLogin(detail), loginTimeoutMs);
+    this.#timer = startLoginTimer();
   }
 
   /** True from the login to the end of the session, also during a gateway switch. */

@@ -1,5 +1,7 @@
 // The active and the standby connection of a session.
 // docs/protocol.md has the rules. Times are in ms.
+import type { MessageInitShape } from "@bufbuild/protobuf";
+import { DefaultWebSocket } from "#web_socket";
 import { GatewayChooser } from "./gateway_chooser.js";
 import { GatewayConnection, type Request, type SocketListener } from "./gateway_connection.js";
 import type * as proto from "./protocol.js";
@@ -7,6 +9,7 @@ import { RedialSchedule } from "./redial_schedule.js";
 import { ResumePoint } from "./resume_point.js";
 import { decodeEndReason, type SessionEndReason } from "./session_end.js";
 import { SwitchPolicy } from "./switch_policy.js";
+import { type Credentials, TokenSource } from "./token_source.js";
 import type { WebSocketConstructor } from "./web_socket.js";
 
 export interface ConnectionEvent {
@@ -16,21 +19,32 @@ export interface ConnectionEvent {
   detail: string;
 }
 
-export interface PairOptions {
-  addresses: readonly string[];
-  token: string;
-  silenceTimeout: number;
-  Socket: WebSocketConstructor;
+export interface ConnectionOptions extends Credentials {
+  /** "ws[s]://HOST[:PORT][/PATH]". The first one used is random. */
+  gateways: readonly string[];
+  /** An active connection without progress for this long becomes the standby. 290 by default. */
+  silenceTimeoutMs?: number;
+  /** The browser's by default, or that of the package `ws` in Node. */
+  WebSocket?: WebSocketConstructor;
+}
+
+/** What the hellos ask for before there is a session. */
+interface HelloRequest {
+  character?: proto.ToGateway_Hello["character"];
+  characterRequest?: MessageInitShape<typeof proto.CharacterRequestSchema>;
 }
 
 /** Each method may call closeConnections. */
 export interface PairListener {
-  getCharacterTick(): number;
+  getCharacterTick?(): number;
   /** The session moved to another connection, which has none of its inputs. */
-  handleActivation(): void;
+  handleActivation?(): void;
   /** Throws if the frame is malformed. */
-  handleFrame(frame: proto.Frame): void;
-  handleConnectionEvent(event: ConnectionEvent): void;
+  handleFrame?(frame: proto.Frame): void;
+  handleConnectionEvent?(event: ConnectionEvent): void;
+  /** For each heartbeat of a queued login. */
+  handleQueueStatus?(status: proto.QueueStatus): void;
+  handleCharacters?(list: proto.CharacterList): void;
   endSession(reason: SessionEndReason, detail: string): void;
 }
 
@@ -64,7 +78,9 @@ function startUnnestedTimer(callback: () => void, delay: number) {
 }
 
 export class GatewayPair implements SocketListener {
-  readonly #options: PairOptions;
+  readonly #options: ConnectionOptions;
+  readonly #request: HelloRequest;
+  readonly #tokens: TokenSource;
   readonly #listener: PairListener;
   readonly #chooser: GatewayChooser;
   readonly #policy: SwitchPolicy;
@@ -80,17 +96,24 @@ export class GatewayPair implements SocketListener {
   // Not a secret. The time keeps it unique in a game that seeds Math.random.
   readonly #loginId = (Math.random() * 2 ** 32 + Date.now()) >>> 0;
   #proof?: proto.SessionProof;
+  #queueProof?: proto.QueueProof;
   #shard = 0; // Of the character, according to the active gateway.
   #acceptsRedirect = true;
   #isRedirected = false;
   #timer?: ReturnType<typeof setTimeout>;
   #timerTime = Infinity;
 
-  constructor(options: PairOptions, listener: PairListener) {
-    this.#options = options;
+  constructor(options: ConnectionOptions, request: HelloRequest, listener: PairListener) {
+    this.#options = { ...options };
+    this.#request = request;
     this.#listener = listener;
-    this.#chooser = new GatewayChooser(options.addresses);
-    this.#policy = new SwitchPolicy(this.#chooser, options.silenceTimeout);
+    this.#chooser = new GatewayChooser(options.gateways);
+    this.#policy = new SwitchPolicy(this.#chooser, options.silenceTimeoutMs ?? 290);
+    // A running session ends only if its active connection needs the token too.
+    this.#tokens = new TokenSource(options, (error) => {
+      if (error && !this.#proof) listener.endSession("token_rejected", error);
+      else this.checkConnections();
+    });
   }
 
   get activeAddress(): string | undefined {
@@ -150,7 +173,8 @@ export class GatewayPair implements SocketListener {
     this.#checkCandidate(now);
     if (this.#isClosed) return;
     const active = this.#active?.advertisedAddress ?? "";
-    if (!this.#active || (this.#proof && !this.#standby && this.#chooser.hasAlternative(active))) {
+    const needsStandby = this.#proof && !this.#standby && this.#chooser.hasAlternative(active);
+    if ((!this.#active || needsStandby) && !this.#tokens.isPending) {
       if (now >= this.#getDialTime()) this.#dialMissingConnection(active, now);
       deadline = Math.min(deadline, this.#getDialTime(), now + CONNECT_TIMEOUT);
     }
@@ -167,7 +191,8 @@ export class GatewayPair implements SocketListener {
   #makeHello(redundancyKey?: bigint): Request {
     const value = {
       protocolVersion: PROTOCOL_VERSION,
-      token: new TextEncoder().encode(this.#options.token),
+      token: new TextEncoder().encode(this.#tokens.token),
+      ...(!this.#proof && { ...this.#request, queueProof: this.#queueProof }),
       session: this.#proof,
       loginId: this.#proof ? 0 : this.#loginId,
       followsAdvice: true,
@@ -178,11 +203,11 @@ export class GatewayPair implements SocketListener {
   }
 
   #activateConnection(connection: GatewayConnection): void {
-    const characterTick = BigInt(this.#listener.getCharacterTick());
+    const characterTick = BigInt(this.#listener.getCharacterTick?.() ?? 0);
     const value = { ...this.#resumePoint.getPositions(), shard: this.#shard, characterTick };
     connection.restartTimeout();
     connection.sendRequest({ case: "activate", value });
-    this.#listener.handleActivation();
+    this.#listener.handleActivation?.();
   }
 
   #handleActiveMessage(active: GatewayConnection, data: unknown): void {
@@ -198,11 +223,12 @@ export class GatewayPair implements SocketListener {
       this.#resumePoint.recordFrame(message.value);
       if (welcome) {
         this.#proof = welcome.session;
+        this.#tokens.recordAcceptance();
         this.#policy.recordWelcome(active);
         this.#redials.timeoutCount = 0;
         this.#redials.restartBackoff();
       }
-      this.#listener.handleFrame(message.value);
+      this.#listener.handleFrame?.(message.value);
     } else if (message.case === "advice") {
       const { addresses, senderAddress } = message.value;
       this.#chooser.installAdvice(addresses);
@@ -213,11 +239,15 @@ export class GatewayPair implements SocketListener {
       if (this.#isRedirected && this.#redials.hasSlowAnswer) this.#chooser.clearAvoidance();
     } else if (message.case === "heartbeat" && !this.#proof) {
       active.sendPing(this.#shard); // A login that replaces another one waits for an acknowledgement.
+      if (message.value.queue) this.#handleQueueStatus(message.value.queue);
+    } else if (message.case === "characters") {
+      this.#listener.handleCharacters?.(message.value);
     } else if (message.case === "redundancyOffer") {
       active.openRedundantConnection(this.#makeHello(message.value.key));
     } else if (message.case === "close") {
       const reason = decodeEndReason(message.value.reason);
-      if (reason) this.#listener.endSession(reason, message.value.detail);
+      const isRenewing = reason === "token_rejected" && this.#tokens.renewToken();
+      if (reason && !isRenewing) this.#listener.endSession(reason, message.value.detail);
       else this.#dropConnection(active, message.value.detail);
       return;
     }
@@ -230,12 +260,22 @@ export class GatewayPair implements SocketListener {
     if (this.#policy.takeSwap(active)) this.#swapConnections();
   }
 
+  #handleQueueStatus(status: proto.QueueStatus): void {
+    this.#queueProof = status.proof;
+    this.#tokens.recordAcceptance();
+    this.#redials.timeoutCount = 0;
+    this.#redials.restartBackoff();
+    this.#listener.handleQueueStatus?.(status);
+  }
+
   // `standby` may also be the candidate, so wrong advice costs no redundancy.
   #handleStandbyMessage(standby: GatewayConnection, data: unknown): void {
     const wasReady = standby.isAuthenticated;
     const message = standby.readMessage(data);
     if (!message) return;
     if (message.case !== "heartbeat") {
+      if (message.case === "close" && decodeEndReason(message.value.reason) === "token_rejected")
+        this.#tokens.renewToken();
       this.#dropConnection(standby, message.case === "close" ? message.value.detail : "", wasReady);
       return;
     }
@@ -251,9 +291,10 @@ export class GatewayPair implements SocketListener {
     }
     this.#policy.recordHeartbeat(message.value, standby, this.#active, this.#shard);
     if (wasReady) return;
+    this.#tokens.recordAcceptance();
     this.#redials.restartBackoff();
     if (standby.shard !== this.#shard) standby.sendPing(this.#shard);
-    this.#listener.handleConnectionEvent({
+    this.#listener.handleConnectionEvent?.({
       type: "standby_ready",
       address: standby.address,
       detail: "",
@@ -289,16 +330,16 @@ export class GatewayPair implements SocketListener {
     if (dropped === this.#standby) {
       this.#standby = undefined;
       if (wasReady)
-        this.#listener.handleConnectionEvent({ type: "standby_closed", address, detail });
+        this.#listener.handleConnectionEvent?.({ type: "standby_closed", address, detail });
       return;
     }
     [this.#active, this.#standby] = [this.#standby, undefined];
     if (this.#active?.isConnected) this.#activateConnection(this.#active);
     if (dropped.hasWelcome) this.#redials.restartBackoff();
-    if (!this.#active && this.#redials.attemptCount < this.#options.addresses.length)
+    if (!this.#active && this.#redials.attemptCount < this.#options.gateways.length)
       this.#redials.skipDelay();
     if (dropped.hasWelcome)
-      this.#listener.handleConnectionEvent({ type: "active_closed", address, detail });
+      this.#listener.handleConnectionEvent?.({ type: "active_closed", address, detail });
   }
 
   #dialMissingConnection(active: string, now: number): void {
@@ -312,11 +353,11 @@ export class GatewayPair implements SocketListener {
   // The constructor of WebSocket throws for an address that the page may not use, such as ws:// on HTTPS.
   #dialGateway(address: string): GatewayConnection | undefined {
     try {
-      return new GatewayConnection(address, this.#options.Socket, this);
+      return new GatewayConnection(address, this.#options.WebSocket ?? DefaultWebSocket, this);
     } catch (error) {
       this.#chooser.avoidGateway(address, Infinity);
       this.#refusedAddresses.add(address);
-      if (!this.#proof && this.#options.addresses.every((other) => this.#refusedAddresses.has(other))) {
+      if (!this.#proof && this.#options.gateways.every((other) => this.#refusedAddresses.has(other))) {
         const detail = `no gateway can be dialled; ${address}: ${String(error)}`;
         queueMicrotask(() => this.#listener.endSession("login_timeout", detail));
       }
@@ -331,7 +372,7 @@ export class GatewayPair implements SocketListener {
   }
 
   #getConnectTimeout(connection: GatewayConnection): number {
-    const factor = this.#redials.getTimeoutFactor(this.#options.addresses.length);
+    const factor = this.#redials.getTimeoutFactor(this.#options.gateways.length);
     const timeout = CONNECT_TIMEOUT * factor;
     if (connection.isConnected) return timeout;
     return timeout + this.#redials.getBrowserDelay(connection.receiveTime);

@@ -1,9 +1,10 @@
 export type { ActionBacklog, ActionMessage, ActionResult, ResultCode } from "./action_queue.js";
 export type { Actions, Goods, Reference } from "./actions.js";
-export { Client, type ClientEvents, type ClientOptions, type GameEvent } from "./client.js";
+export { type CharacterList, type CharacterSummary, createCharacter, deleteCharacter, listCharacters } from "./characters.js";
+export { Client, type ClientEvents, type ClientOptions, type GameEvent, type QueuePosition } from "./client.js";
 export type { Box } from "./collision.js";
 export type { Ray } from "./combat.js";
-export type { ConnectionEvent } from "./gateway_pair.js";
+export type { ConnectionEvent, ConnectionOptions } from "./gateway_pair.js";
 export { getDistance, getTurn } from "./geometry.js";
 export type { Location, LocationInput, Pose, Rectangle, Vector3, VectorInput } from "./geometry.js";
 export type { Level } from "./level.js";

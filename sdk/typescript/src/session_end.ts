@@ -9,6 +9,7 @@ export type SessionEndReason =
   | "kicked"
   | "banned"
   | "not_allowlisted"
+  | "refused"
   | "protocol_error"
   | "login_timeout";
 
@@ -20,6 +21,7 @@ const END_REASONS: Partial<Record<Reason, SessionEndReason>> = {
   [Reason.KICKED]: "kicked",
   [Reason.BANNED]: "banned",
   [Reason.NOT_ALLOWLISTED]: "not_allowlisted",
+  [Reason.REFUSED]: "refused",
 };
 
 /** Returns undefined if the session continues on another connection. */

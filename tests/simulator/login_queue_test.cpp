@@ -1,0 +1,252 @@
+// max_player_count and its queue, under faults.
+#include <ranges>
+
+#include "tests/simulator/fault_injector.h"
+#include "tests/simulator/user_city.h"
+#include "tests/support/environment_variables.h"
+
+namespace nimbara {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+std::size_t count_online(const std::vector<UserClient*>& clients) {
+  return std::ranges::count_if(clients, &UserClient::is_online);
+}
+
+TEST(LoginQueueTest, CapAndOrderHoldFor3000LoginsWhenTheLeaderAndAGatewayAreKilled) {
+  constexpr std::size_t slot_count = 1'000;
+  constexpr std::size_t login_count = 3'000;
+  constexpr std::size_t logout_group_size = 250;
+  UserCity city(1, {.limits = "max_player_count: 1000", .max_gateway_thread_count = 1});
+  std::vector<UserClient*> clients;
+  std::set<const UserClient*> preferred_clients;
+  for (std::size_t index = 0; index < login_count; ++index) {
+    const std::int32_t priority = index % 10 == 0 ? 1 : 0;
+    clients.push_back(
+        &city.start_login({.account = fmt::format("user-{}", index), .priority = priority}));
+    if (priority > 0) preferred_clients.insert(clients.back());
+  }
+  std::vector<UserClient*> queue(login_count - slot_count);
+  city.wait_until("a distinct position for each waiting client", [&] {
+    std::ranges::fill(queue, nullptr);
+    for (UserClient* client : clients) {
+      if (!client->is_online() && !client->positions.empty())
+        queue.at(client->positions.back() - 1) = client;
+    }
+    return count_online(clients) == slot_count && std::ranges::count(queue, nullptr) == 0;
+  });
+  EXPECT_TRUE(std::ranges::is_partitioned(
+      queue, [&](auto* client) { return preferred_clients.contains(client); }));
+  for (UserClient* client : queue) client->positions = {client->positions.back()};
+
+  for (std::size_t admitted_count = logout_group_size; admitted_count <= queue.size();
+       admitted_count += logout_group_size) {
+    for (UserClient* client :
+         clients | std::views::filter(&UserClient::is_online) | std::views::take(logout_group_size))
+      client->host->request_shutdown();
+    if (admitted_count == 2 * logout_group_size) {
+      city.wait_until("the first new slot", [&] { return queue[logout_group_size]->is_online(); });
+      city.find_leader()->host->kill();
+      city.gateways[0]->cut_power();
+      continue;  // The next group logs out during the failover.
+    }
+    const std::span admitted(queue.data(), admitted_count);
+    city.wait_until("the logins of the first positions", [&] {
+      return std::ranges::count(admitted, ObjectId{}, &UserClient::character) == 0;
+    });
+    ASSERT_EQ(std::ranges::count(queue, ObjectId{}, &UserClient::character),
+              std::ssize(queue) - std::ssize(admitted));
+  }
+
+  EXPECT_TRUE(std::ranges::all_of(queue, [](const auto* client) {
+    return std::ranges::is_sorted(client->positions, std::greater());
+  }));
+  const UserCity::OnlinePeaks peaks = city.measure_online_peaks();
+  EXPECT_EQ(peaks.player_count, slot_count);
+  EXPECT_EQ(peaks.login_count, login_count);
+  EXPECT_THAT(city.list_log_violations(), IsEmpty());
+}
+
+TEST(LoginQueueTest, SlotOfAClientThatHasLeftGoesToTheNextLogin) {
+  UserCity city(1, {.limits = "max_player_count: 1", .shard_count = 4});
+  UserClient& player = city.log_in({"ada"});
+  const UserClient& absent = city.log_in({"bob"});
+  const UserClient& next = city.log_in({"eve"});
+
+  absent.host->kill();
+  city.log_out(player);
+
+  city.wait_until("the next login", [&] { return next.is_online(); });
+  EXPECT_THAT(next.positions, ElementsAre(2, 1));
+  EXPECT_THAT(city.drain_and_check(), IsEmpty());
+}
+
+TEST(LoginQueueTest, OnlineUserKeepsItsSlotForANewLoginOrAnotherCharacter) {
+  UserCity city(1, {.limits = "max_player_count: 1 max_character_count: 2", .shard_count = 4});
+  city.log_in({"ada"});
+  const UserClient& waiting = city.log_in({.account = "bob", .priority = 5});
+
+  EXPECT_TRUE(city.log_in({"ada"}).is_online());
+  EXPECT_TRUE(city.log_in({"ada"}, city.create_character("ada")).is_online());
+  EXPECT_TRUE(city.log_in({.account = "staff", .is_service = true}).is_online());
+
+  EXPECT_FALSE(waiting.is_online());
+  EXPECT_EQ(city.measure_online_peaks().player_count, 1U);
+}
+
+TEST(LoginQueueTest, NewCapCountsThePlayersThatAreOnline) {
+  UserCity city(1, {.limits = "", .shard_count = 4});
+  UserClient& first = city.log_in({"ada"});
+  UserClient& second = city.log_in({"bob"});
+
+  city.change_limits("max_player_count: 1");
+  city.wait_until("slots for both players", [&] {
+    return city.get_leader_state({}).get_metadata().player_slots.collect_sorted_ids().size() == 2;
+  });
+
+  const UserClient& waiting = city.log_in({"eve"});
+  city.log_out(first);
+  city.cluster.run_for(3s);
+  EXPECT_FALSE(waiting.is_online());
+  city.log_out(second);
+  city.wait_until("the queued login", [&] { return waiting.is_online(); });
+  const UserClient& last = city.log_in({"ada"});
+  city.change_limits("");
+  city.wait_until("the login without a cap", [&] { return last.is_online(); });
+}
+
+TEST(LoginQueueTest, ClientRenewsATokenThatHasExpiredInTheQueue) {
+  UserCity city(1, {"max_player_count: 1"});
+  UserClient& player = city.log_in({"ada"});
+  int call_count = 0;
+  ClientOptions options = city.make_client_options(TokenClaims{"bob"});
+  options.token.clear();
+  options.get_token = [&]() -> std::optional<std::string> {
+    if (++call_count % 2 == 1) return std::nullopt;
+    return city.make_client_options({"bob", city.gateways[0]->get_wall_time() + 3s}).token;
+  };
+  const UserClient& waiting = city.wait_for_answer(city.start_client(options));
+  const UserClient& later = city.log_in({"eve"});
+  city.cluster.run_for(4s);
+
+  for (SimulatedHost* gateway : city.gateways) {
+    gateway->kill();
+    gateway->restart();
+  }
+  city.log_out(player);
+
+  city.wait_until("the queued login", [&] { return waiting.is_online() || waiting.has_ended(); });
+  EXPECT_TRUE(waiting.is_online());
+  EXPECT_FALSE(later.is_online());
+  EXPECT_EQ(call_count, 4);
+}
+
+TEST(LoginQueueTest, RejectionOfARenewedTokenEndsTheLogin) {
+  UserCity city(1, {""});
+  int call_count = 0;
+  ClientOptions options = city.make_client_options(TokenClaims{"ada"});
+  options.token = "malformed";
+  options.get_token = [&] { return std::to_string(++call_count); };
+
+  EXPECT_EQ(city.wait_for_end(city.start_client(options)), SessionEndReason::token_rejected);
+  EXPECT_EQ(call_count, 1);
+}
+
+// Users log in, switch, create and delete characters, log out and vanish, at random.
+class RandomUsers {
+ public:
+  static constexpr std::uint64_t user_count = 7;
+
+  explicit RandomUsers(UserCity& city) : city_(city) {}
+
+  void start_operation() {
+    const std::uint64_t user = draw_index(user_count);
+    const std::string account = fmt::format("user-{}", user);
+    std::vector<ObjectId> characters{ObjectId{}};
+    for (const UserClient* creation : creations_[user])
+      characters.push_back(ObjectId{creation->characters.created_character()});
+    const ObjectId character = characters[draw_index(characters.size())];
+    std::erase_if(logins_, [](const UserClient* client) { return !client->host->is_running(); });
+    const std::uint64_t choice = draw_index(20);
+    if (choice < 4) {
+      creations_[user].push_back(&city_.start_request(account, "create { name: 'Kim' }"));
+    } else if (choice < 5) {
+      city_.start_request(account, fmt::format("delete_character: {}", to_number(character)));
+    } else if (choice < 14 || logins_.empty()) {
+      logins_.push_back(&city_.start_login(
+          {.account = account, .priority = static_cast<std::int32_t>(user % 2)}, character));
+    } else {
+      SimulatedHost& host = *logins_[draw_index(logins_.size())]->host;
+      choice < 19 ? host.request_shutdown() : host.kill();
+    }
+  }
+
+  void end_logins() {
+    for (const UserClient* client : logins_) {
+      if (client->host->is_running()) client->host->request_shutdown();
+    }
+  }
+
+ private:
+  std::uint64_t draw_index(std::uint64_t count) {
+    return city_.cluster.get_scheduler().draw_number() % count;
+  }
+
+  UserCity& city_;
+  std::map<std::uint64_t, std::vector<const UserClient*>> creations_;  // By user.
+  std::vector<const UserClient*> logins_;
+};
+
+class RandomLoginsTest : public testing::TestWithParam<std::size_t> {};
+
+TEST_P(RandomLoginsTest, ExceedNoLimitAndLeakNoSlot) {
+  const std::uint64_t first_seed = read_environment_number("NIMBARA_FIRST_SEED", 1);
+  const std::uint64_t seed_count = read_environment_number("NIMBARA_LOGIN_SEED_COUNT", 6);
+  std::size_t login_count = 0;
+  std::size_t full_city_count = 0;
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    const std::size_t max_player_count = seed % 3 == 0 ? 0 : 4;
+    const std::size_t max_character_count = seed % 4 == 0 ? 2 : 1;
+    UserCity city(seed,
+                  {.limits = fmt::format(
+                       "max_player_count: {} max_character_count: 3 max_online_character_count: {}",
+                       max_player_count, max_character_count),
+                   .shard_count = GetParam()});
+    RandomUsers users(city);
+    FaultInjector faults(city);
+    for (int index = 0; index < 300; ++index) {
+      users.start_operation();
+      if (index % 50 == 49) faults.inject_fault();
+      city.cluster.run_for(city.cluster.get_scheduler().draw_duration(0ms, 150ms));
+    }
+    faults.heal();
+    users.end_logins();
+    SCOPED_TRACE(fmt::format("seed {}\n{}", seed, faults.get_description()));
+
+    // The input timeout logs out the characters of the clients that have vanished.
+    const auto has_slots = [&] {
+      return city.find_leader() == nullptr ||
+             !city.get_leader_state({}).get_metadata().player_slots.collect_sorted_ids().empty();
+    };
+    for (int second = 0; second < 120 && has_slots(); ++second) city.cluster.run_for(1s);
+    EXPECT_FALSE(has_slots());
+    EXPECT_THAT(city.drain_and_check(), IsEmpty());
+    EXPECT_THAT(faults.get_violations(), IsEmpty());
+    const UserCity::OnlinePeaks peaks = city.measure_online_peaks();
+    EXPECT_LE(peaks.character_count, max_character_count);
+    EXPECT_LE(peaks.player_count, max_player_count == 0 ? SIZE_MAX : max_player_count);
+    login_count += peaks.login_count;
+    if (peaks.player_count == max_player_count) ++full_city_count;
+  }
+  fmt::print("{} logins; {} runs reached max_player_count\n", login_count, full_city_count);
+  EXPECT_GT(login_count, 15 * seed_count);
+  EXPECT_GE(full_city_count, seed_count / 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulator, RandomLoginsTest, testing::Values(1, 4),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace nimbara
