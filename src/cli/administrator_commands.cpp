@@ -136,7 +136,8 @@ void run_token(const TokenArguments& arguments) {
   const std::string token =
       sign_token({.account = arguments.account,
                   .expiry_time = now + std::chrono::seconds(arguments.lifetime_s),
-                  .is_privileged = arguments.is_privileged},
+                  .is_privileged = arguments.is_privileged,
+                  .json = arguments.claims},
                  secret);
   const TokenVerdict verdict = verify_token(token, secret, now);
   if (const auto* error = std::get_if<TokenError>(&verdict)) {

@@ -36,6 +36,8 @@ void add_token_command(CLI::App& app) {
   add_administrator_options(parser, arguments.cluster);
   parser.add_option("--account", arguments.account, "The player's account")->required();
   parser.add_flag("--privileged", arguments.is_privileged, "Permit privileged actions");
+  parser.add_option("--claims", arguments.claims,
+                    "Further claims as a JSON object, such as the queue's `priority`");
   add_number_option(parser, "--lifetime", arguments.lifetime_s, 2, 1'000'000'000,
                     "Seconds until the token expires");
 }

@@ -124,6 +124,7 @@ struct TokenArguments {
   AdministratorAccess cluster;
   std::string account;
   bool is_privileged = false;
+  std::string claims;
   std::uint32_t lifetime_s = 86'400;
 };
 

@@ -12,6 +12,7 @@
 #include "monitoring/metrics_server.h"
 #include "operations/history/database/time_text.h"
 #include "operations/history/service/service.h"
+#include "protocol/codec/accounts.h"
 
 namespace nimbara::cli {
 namespace {
@@ -31,6 +32,8 @@ history::Configuration load_console_configuration(const ConsoleArguments& argume
 
 std::string describe_party(const Party& party) {
   if (party.id == ObjectId{}) return "-";
+  if (const auto key = parse_account_key(party.key); key && key->character_number > 1)
+    return fmt::format("{} (character {})", make_account_key(key->account), key->character_number);
   return party.key.empty() ? std::to_string(to_number(party.id)) : party.key;
 }
 

@@ -4,6 +4,7 @@ import { fetchJson, session } from "./api.js";
 import { createElement } from "./dom.js";
 
 const accountPrefix = "account:";
+const characterNumberSeparator = "\x1f";
 const replayLeadMs = 20_000;
 const maxNameRequestCount = 100;
 const namesById = new Map();
@@ -37,14 +38,18 @@ export function isServiceCharacter(party) {
 }
 
 // Returns undefined for a party of a history entry that is no player.
-export function getAccountName({ key }) {
-  return key?.startsWith(accountPrefix) ? key.slice(accountPrefix.length) : undefined;
+export function parseAccountKey({ key }) {
+  if (!key?.startsWith(accountPrefix)) return undefined;
+  const [account, character = 1] = key.slice(accountPrefix.length).split(characterNumberSeparator);
+  return { account, character: Number(character) };
 }
 
 // `object` is an object of the API, or a party of a history entry.
-export function getObjectName({ id, account, key, name, type, kind }) {
+export function getObjectName(object) {
+  const { id, account, character, key, name, type, kind } = { ...object, ...parseAccountKey(object) };
   if (isServiceCharacter({ account, key })) return "the console";
-  return getAccountName({ key }) || account || name || key || type || `${kind?.replace("_", " ") ?? "object"} ${id}`;
+  if (character > 1) return `${account} (character ${character})`;
+  return account || name || key || type || `${kind?.replace("_", " ") ?? "object"} ${id}`;
 }
 
 export function makeRoute(page, values) {

@@ -10,17 +10,21 @@ import { createNamedReturnButton } from "./return_dialog.js";
 const pageEntryCount = 50;
 const refreshIntervalMs = 1000;
 
-function createPlayerButtons({ account, is_online, is_frozen, is_allowlisted, ban }) {
-  const create = (label, endpoint, fixed) => createOperationButton(label, endpoint, { subject: account, fixed: { account, ...fixed } });
+function createPlayerButtons({ account, character: number = 1, characters, is_online, is_frozen, is_allowlisted, ban }) {
+  const character = characters.length > 1 ? number : null;
+  const subject = getObjectName({ account, character });
+  const create = (label, endpoint, fixed) => createOperationButton(label, endpoint, { subject, fixed: { account, character, ...fixed } });
+  const createForUser = (label, endpoint, fixed) => createOperationButton(label, endpoint, { subject: account, fixed: { account, ...fixed } });
   return [
     create(is_frozen ? "Unfreeze" : "Freeze", "freeze", { enabled: !is_frozen }),
     create("Revive", "revive"),
-    create(is_allowlisted ? "Remove from allowlist" : "Allowlist", "allowlist", { enabled: !is_allowlisted }),
+    createForUser(is_allowlisted ? "Remove from allowlist" : "Allowlist", "allowlist", { enabled: !is_allowlisted }),
     create("Channel…", "membership"),
-    createNamedReturnButton("Return goods", `to ${account}`, { account }),
+    createNamedReturnButton("Return goods", `to ${subject}`, { account, character }),
     create("Mint…", "mint"),
+    characters[number - 1]?.status === "deleted" && create("Undelete", "undelete"),
     is_online && create("Kick", "kick"),
-    ban ? create("Unban", "unban") : create("Ban", "ban"),
+    ban ? createForUser("Unban", "unban") : createForUser("Ban", "ban"),
   ];
 }
 
@@ -42,6 +46,7 @@ function createHeading(object) {
     createElement("h1", createElement("bdi", getObjectName(object)),
       object.kind === "player" ? createBadge(...(object.is_online ? ["online", "good"] : ["offline"])) : createBadge(object.type ?? object.kind),
       object.ban && createBadge("banned", "failure"),
+      object.characters?.some(({ id, status }) => id === object.id && status === "deleted") && createBadge("deleted", "failure"),
       object.is_frozen && createBadge("frozen", "accent"),
       object.is_allowlisted && createBadge("allowlisted")),
     object.ban && createElement("p.failure", "Banned until ", createTime(object.ban.until), `: ${object.ban.reason}`),
@@ -49,7 +54,7 @@ function createHeading(object) {
   ];
 }
 
-function createObjectFacts({ id, key, name, balance, health, quantity, position, holders, channels, fields }) {
+function createObjectFacts({ id, key, name, balance, health, quantity, position, holders, channels, characters, fields }) {
   return [
     createFacts({
       Cash: formatCash(balance),
@@ -58,6 +63,9 @@ function createObjectFacts({ id, key, name, balance, health, quantity, position,
       Position: position && createElement("a", { href: makeRecentReplayRoute(position, id), title: "Replay the last minute" }, formatPosition(position)),
       "Held by": holders.length > 0 ? holders.map((holder, index) => [index > 0 && " in ", createObjectLink(holder)]) : undefined,
       Name: name,
+      Characters: characters?.length > 1
+        ? characters.map((character) => createElement("div", createObjectLink(character), " ", createElement("bdi", character.name ?? ""), ` ${character.status ?? ""}`))
+        : undefined,
       Key: key,
       Channels: channels?.join(", ") || undefined,
       Id: id,

@@ -2,7 +2,7 @@
 
 import { ApiError, fetchJson, postOperation, session } from "./api.js";
 import { createButton, createElement, setChildren, showToast } from "./dom.js";
-import { getAccountName } from "./format.js";
+import { getObjectName, parseAccountKey } from "./format.js";
 import { openOperationDialog } from "./operations.js";
 import { describeFacts, describeSource } from "./return_preview.js";
 
@@ -24,7 +24,7 @@ function listRecipients({ name, source_root, destination_root, stash_totals, ret
   const players = (stash_totals?.filter(({ stored_count }) => stored_count > 0).map(({ player }) => player) ?? [source_root])
     .filter(({ id }) => id !== destination_root.id);
   const shownPlayer = players.find(({ id }) => id === objectId);
-  return (shownPlayer ? [shownPlayer] : players).map(getAccountName).filter(Boolean);
+  return (shownPlayer ? [shownPlayer] : players).map(parseAccountKey).filter(Boolean);
 }
 
 // The choice of one source of a preview, and of how much to take from it.
@@ -84,18 +84,18 @@ class SourceSelector {
   }
 }
 
-/** @type {(account: string, transfer: number) => Promise<void>} */
-async function openTransferDialog(account, transfer) {
+/** @type {(recipient: {account: string, character: number}, transfer: number) => Promise<void>} */
+async function openTransferDialog(recipient, transfer) {
   const selector = new SourceSelector();
-  selector.showPreview(await fetchJson("trace", { account, transfer }));
+  selector.showPreview(await fetchJson("trace", { ...recipient, transfer }));
   selector.selectReceiver();
   async function postReturn(endpoint, values, key) {
     const operation = await postOperation(endpoint, { ...values, ...selector.getArguments() }, key);
     if (operation.preview) selector.showPreview(operation.preview);
     return operation;
   }
-  const fixed = { account, transfer, from: null, item: null, quantity: null, amount: null, as_of_sequence: null, with_contents: null };
-  openOperationDialog("return", `Return to ${account}`, fixed, {}, { description: selector.element, post: postReturn });
+  const fixed = { ...recipient, transfer, from: null, item: null, quantity: null, amount: null, as_of_sequence: null, with_contents: null };
+  openOperationDialog("return", `Return to ${getObjectName(recipient)}`, fixed, {}, { description: selector.element, post: postReturn });
 }
 
 /**
@@ -122,9 +122,9 @@ function openNamedGoodsDialog(title, fixed) {
 
 /** @type {(entry: Transfer, objectId?: string) => HTMLElement[]} */
 export function createReturnButtons(entry, objectId) {
-  const accounts = "return" in session.endpoints ? listRecipients(entry, objectId) : [];
-  return accounts.map((account) => createButton(accounts.length > 1 ? `Return to ${account}…` : "Return…",
-    () => openTransferDialog(account, entry.sequence).catch((error) => showToast(error.message, "failure"))));
+  const recipients = "return" in session.endpoints ? listRecipients(entry, objectId) : [];
+  return recipients.map((recipient) => createButton(recipients.length > 1 ? `Return to ${getObjectName(recipient)}…` : "Return…",
+    () => openTransferDialog(recipient, entry.sequence).catch((error) => showToast(error.message, "failure"))));
 }
 
 /**

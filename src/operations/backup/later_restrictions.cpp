@@ -62,8 +62,18 @@ void edit_characters(proto::ShardState& state, const AccessEditor& edit) {
   });
 }
 
-// By target, in the order in which they were issued.
-using PendingCommands = std::map<ObjectId, std::map<history::CommandId, proto::StaffCommand>>;
+// A user's restrictions are listed under the key of its first character.
+std::string get_user_key(const std::string& character_key) {
+  return make_account_key(parse_account_key(character_key).value_or(AccountKey{}).account);
+}
+
+std::string get_user_key(const Authority& directory, ObjectId character) {
+  const KeyIndex& keys = directory.get_state().keys;
+  return keys.has_key(character) ? get_user_key(keys.get_key(character)) : "";
+}
+
+// By user, in the order in which they were issued.
+using PendingCommands = std::map<std::string, std::map<history::CommandId, proto::StaffCommand>>;
 
 PendingCommands list_pending_commands(const history::CityState& state) {
   PendingCommands commands;
@@ -71,17 +81,27 @@ PendingCommands list_pending_commands(const history::CityState& state) {
     proto::MessagePayload payload;
     if (!payload.ParseFromString(message.payload()) || !payload.has_staff()) return;
     const proto::MessagePayload::Staff& staff = payload.staff();
-    commands[ObjectId{message.target()}][{ObjectId{staff.actor()}, staff.action_sequence()}] =
-        staff.command();
+    commands[get_user_key(state.get_shards().front().authority, ObjectId{message.target()})]
+            [{ObjectId{staff.actor()}, staff.action_sequence()}] = staff.command();
   });
   return commands;
+}
+
+void replace_restrictions(const AccessRestriction& restriction, proto::Access& access) {
+  // A longer ban is one that a pending unban had lifted.
+  if (restriction.ban_expiry_us != 0) access.clear_ban_expiry_wall_time_us();
+  restriction.restrict_access(access);
 }
 
 // A command that is pending at the cut would run after the restriction that followed it. Its
 // message stays, so that its operation gets an outcome, but repeats the restriction.
 void replace_pending_command(const AccessRestriction& restriction, proto::Message& message) {
   proto::MessagePayload payload;
-  if (!payload.ParseFromString(message.payload()) || !payload.has_staff()) return;
+  if (!payload.ParseFromString(message.payload())) return;
+  if (payload.has_access_copy()) {
+    replace_restrictions(restriction, *payload.mutable_access_copy()->mutable_access());
+    return message.set_payload(payload.SerializeAsString());
+  }
   proto::StaffCommand& command = *payload.mutable_staff()->mutable_command();
   if (command.has_allowlist() && restriction.revokes_allowlisting) {
     command.mutable_allowlist()->set_is_enabled(false);
@@ -118,13 +138,14 @@ AccessTable read_access_table(const history::CityState& state) {
   const PendingCommands pending_commands = list_pending_commands(state);
   AccessTable table;
   const auto read_access = [&](const proto::Object& character, proto::Access access) {
-    if (const auto entry = pending_commands.find(ObjectId{character.id()});
-        entry != pending_commands.end()) {
+    const std::string& key = character.data().unique_key();
+    if (key != get_user_key(key)) return false;
+    if (const auto entry = pending_commands.find(key); entry != pending_commands.end()) {
       for (const auto& [id, command] : entry->second) game::apply_access_command(command, access);
     }
     if (access.ban_expiry_wall_time_us() != 0 || access.is_allowlisted() ||
         access.is_removed_from_allowlist())
-      table[character.data().unique_key()] = std::move(access);
+      table[key] = std::move(access);
     return false;
   };
   // The copies in loans, and in sealed groups that are imported, may be outdated.
@@ -160,12 +181,9 @@ AccessRestrictions find_restrictions(const AccessTable& restored, const AccessTa
 
 void apply_restrictions(const AccessRestrictions& restrictions, const Authority& directory,
                         std::int64_t cut_time_us, proto::ShardState& state) {
-  std::map<ObjectId, const AccessRestriction*> restrictions_by_id;
-  for (const auto& [key, restriction] : restrictions)
-    restrictions_by_id[directory.find_key_owner(key)] = &restriction;
   edit_messages(state, [&](proto::Message& message) {
-    const auto entry = restrictions_by_id.find(ObjectId{message.target()});
-    if (entry != restrictions_by_id.end()) replace_pending_command(*entry->second, message);
+    const auto entry = restrictions.find(get_user_key(directory, ObjectId{message.target()}));
+    if (entry != restrictions.end()) replace_pending_command(entry->second, message);
   });
   edit_characters(state, [&](const proto::Object& character, proto::Access& access) {
     const bool has_new_ban = access.ban_expiry_wall_time_us() != 0 && access.ban_cut_time_us() == 0;
@@ -173,11 +191,9 @@ void apply_restrictions(const AccessRestrictions& restrictions, const Authority&
         access.is_removed_from_allowlist() && access.removal_cut_time_us() == 0;
     if (has_new_ban) access.set_ban_cut_time_us(cut_time_us);
     if (has_new_removal) access.set_removal_cut_time_us(cut_time_us);
-    const auto entry = restrictions.find(character.data().unique_key());
+    const auto entry = restrictions.find(get_user_key(character.data().unique_key()));
     if (entry == restrictions.end()) return has_new_ban || has_new_removal;
-    // A longer ban is one that a pending unban had lifted.
-    if (entry->second.ban_expiry_us != 0) access.clear_ban_expiry_wall_time_us();
-    entry->second.restrict_access(access);
+    replace_restrictions(entry->second, access);
     return true;
   });
 }

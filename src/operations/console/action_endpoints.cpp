@@ -6,7 +6,9 @@
 #include "operations/console/endpoint.h"
 #include "operations/console/gateway_probe.h"
 #include "operations/console/return_requests.h"
+#include "operations/console/user_characters.h"
 #include "operations/history/database/time_text.h"
+#include "protocol/codec/accounts.h"
 #include "protocol/codec/conversions.h"
 
 namespace nimbara::console {
@@ -75,8 +77,19 @@ proto::Action make_account_command(Backend& backend, const ApiRequest& request) 
   return make_command(request, backend.city.resolve_account(request.arguments["account"]));
 }
 
+proto::Action make_character_command(Backend& backend, const ApiRequest& request,
+                                     CharacterChoice choice = CharacterChoice::undeleted) {
+  return make_command(request, resolve_character(backend, request.arguments, choice));
+}
+
+proto::Action build_undelete(Backend& backend, const ApiRequest& request) {
+  proto::Action action = make_character_command(backend, request, CharacterChoice::deleted);
+  action.mutable_staff()->mutable_undelete();
+  return action;
+}
+
 proto::Action build_kick(Backend& backend, const ApiRequest& request) {
-  proto::Action action = make_account_command(backend, request);
+  proto::Action action = make_character_command(backend, request, CharacterChoice::online);
   action.mutable_staff()->mutable_kick();
   return action;
 }
@@ -111,19 +124,19 @@ proto::Action build_allowlist(Backend& backend, const ApiRequest& request) {
 }
 
 proto::Action build_freeze(Backend& backend, const ApiRequest& request) {
-  proto::Action action = make_account_command(backend, request);
+  proto::Action action = make_character_command(backend, request);
   action.mutable_staff()->mutable_freeze()->set_is_enabled(request.arguments["enabled"]);
   return action;
 }
 
 proto::Action build_revive(Backend& backend, const ApiRequest& request) {
-  proto::Action action = make_account_command(backend, request);
+  proto::Action action = make_character_command(backend, request);
   action.mutable_staff()->mutable_revive();
   return action;
 }
 
 proto::Action build_membership(Backend& backend, const ApiRequest& request) {
-  proto::Action action = make_account_command(backend, request);
+  proto::Action action = make_character_command(backend, request);
   action.mutable_staff()->mutable_set_membership()->set_channel(request.arguments["channel"]);
   action.mutable_staff()->mutable_set_membership()->set_is_member(request.arguments["enabled"]);
   return action;
@@ -182,7 +195,7 @@ proto::Action build_mint(Backend& backend, const ApiRequest& request) {
   if (!arguments.contains("type") && !arguments.contains("amount")) {
     throw std::invalid_argument("type or amount is required");
   }
-  proto::Action action = make_account_command(backend, request);
+  proto::Action action = make_character_command(backend, request);
   proto::StaffCommand::Mint& mint = *action.mutable_staff()->mutable_mint();
   mint.set_type_name(arguments.value("type", ""));
   mint.set_quantity(arguments.value("quantity", std::int64_t{0}));
@@ -234,7 +247,7 @@ proto::Action build_invocation(Backend& backend, const ApiRequest& request) {
     throw std::invalid_argument("expected either account or target, not both");
   }
   if (arguments.contains("account")) {
-    action.set_target(to_number(backend.city.resolve_account(arguments["account"])));
+    action.set_target(to_number(resolve_character(backend, arguments)));
   } else if (arguments.contains("target")) {
     action.set_target(to_number(backend.city.resolve_object(arguments["target"])));
   }
@@ -247,6 +260,9 @@ std::vector<Endpoint> list_action_endpoints() {
   using enum StaffRole;
   constexpr auto max_amount = static_cast<double>(game::max_cash_amount);
   const Parameter account = make_account_name();
+  const Parameter character =
+      make_integer("character", "Its number, if the user has several", 1, max_character_number)
+          .make_optional();
   const Parameter reason = make_text("reason", "Saved in the log", game::max_chat_byte_count);
   const Parameter optional_reason = reason.make_optional();
   const Parameter enabled = make_boolean("enabled", "false undoes it", true);
@@ -269,7 +285,7 @@ std::vector<Endpoint> list_action_endpoints() {
                                                submit_action(backend, request, set_action));
                          }});
   };
-  add("kick", moderator, build_kick, "End a player's session", {account, reason});
+  add("kick", moderator, build_kick, "End a player's session", {account, character, reason});
   add("ban", moderator, build_ban, "End a player's session and refuse its logins",
       {account, make_text("duration", "Like 12h or 7d; permanent without it", 32).make_optional(),
        reason});
@@ -277,11 +293,14 @@ std::vector<Endpoint> list_action_endpoints() {
   add("allowlist", moderator, build_allowlist, "Admit an account, also before its first login",
       {account, enabled, optional_reason});
   add("freeze", moderator, build_freeze, "Stop a player from moving and acting",
-      {account, enabled, optional_reason});
-  add("revive", moderator, build_revive, "Restore a player's health", {account, optional_reason});
+      {account, character, enabled, optional_reason});
+  add("revive", moderator, build_revive, "Restore a player's health",
+      {account, character, optional_reason});
+  add("undelete", moderator, build_undelete, "Give a deleted character back to its user",
+      {account, character, optional_reason});
   add("membership", moderator, build_membership, "Add a player to a channel",
-      {account, make_text("channel", "The channel's name", game::max_name_byte_count), enabled,
-       optional_reason});
+      {account, character, make_text("channel", "The channel's name", game::max_name_byte_count),
+       enabled, optional_reason});
   add("announce", moderator, build_announcement, "Send a text to every player",
       {make_text("text", "The announcement", game::max_chat_byte_count)});
   add("teleport", moderator, build_teleport, "Move a player or object",
@@ -296,14 +315,14 @@ std::vector<Endpoint> list_action_endpoints() {
                        Endpoint::Type::query,
                        viewer,
                        "Preview a return: who holds the goods, and what has happened since",
-                       {account, transfer, item, from},
+                       {account, character, transfer, item, from},
                        show_trace});
   endpoints.push_back(
       {"return",
        Endpoint::Type::action,
        moderator,
        "Take an item or cash from its holder, for a player",
-       {account, transfer, item, quantity, amount, from,
+       {account, character, transfer, item, quantity, amount, from,
         make_integer("as_of_sequence", "Confirms the preview that has this value", 0, max_sequence)
             .make_optional(),
         Parameter{"with_contents", Parameter::Type::boolean,
@@ -312,7 +331,7 @@ std::vector<Endpoint> list_action_endpoints() {
         reason},
        run_return});
   add("mint", administrator, build_mint, "Create an item or cash for a player",
-      {account, type.make_optional(), quantity, amount, reason});
+      {account, character, type.make_optional(), quantity, amount, reason});
   add("spawn", administrator, build_spawn, "Create an object",
       {type, x, y, z, make_instance(),
        make_text("name", "Replaces the type's", game::max_name_byte_count).make_optional(),
@@ -322,7 +341,7 @@ std::vector<Endpoint> list_action_endpoints() {
   add("invoke", administrator, build_invocation, "Run an action that a script defines",
       {make_text("action", "The action's name", game::max_name_byte_count),
        Parameter{"arguments", Parameter::Type::json, "JSON"}.make_optional(json::object()),
-       make_text("account", "The target, if it is a player", 120).make_optional(),
+       make_text("account", "The target, if it is a player", 120).make_optional(), character,
        make_object_name("target", "Any other target").make_optional()});
   endpoints.back().allows_integration = true;
   return endpoints;

@@ -4,6 +4,7 @@
 #include "core/limits.h"
 #include "operations/console/api_error.h"
 #include "operations/console/endpoint.h"
+#include "operations/console/user_characters.h"
 #include "operations/history/database/key_search.h"
 #include "operations/history/database/time_text.h"
 #include "protocol/codec/accounts.h"
@@ -98,11 +99,20 @@ HttpResponse find_object(Backend& backend, const ApiRequest& request) {
   const history::ObjectState state = backend.city.get_object(request.arguments["object"]);
   json description = describe_object(state.object);
   description["shard"] = to_number(state.shard);
+  if (description.contains("account"))
+    description["characters"] = list_user_characters(backend, description["account"]);
   json& holders = description["holders"] = json::array();
   for (const proto::Object& holder : state.holders) holders.push_back(summarize_object(holder));
   json& contents = description["contents"] = json::array();
   for (const proto::Object& item : state.contents) contents.push_back(describe_object(item));
   return make_json_response(description);
+}
+
+HttpResponse list_characters(Backend& backend, const ApiRequest& request) {
+  backend.city.require_current_shard({});
+  std::ignore = backend.city.resolve_account(request.arguments["account"]);
+  return make_json_response(
+      {{"characters", list_user_characters(backend, request.arguments["account"])}});
 }
 
 // A spectator asks several times per second, so only the start and every interval are logged.
@@ -148,6 +158,12 @@ std::vector<Endpoint> list_city_endpoints() {
        {make_text("ids", "Separated by commas", 4'096)},
        summarize_objects},
       {"players", query, viewer, "List the online players", {}, list_players},
+      {"characters",
+       query,
+       viewer,
+       "List the characters of a user",
+       {make_account_name()},
+       list_characters},
       {"search",
        query,
        viewer,

@@ -203,8 +203,9 @@ void CityReader::require_current_shard(ShardId shard) const {
   });
 }
 
-ObjectId CityReader::find_account(const std::string& account) const {
-  return find_key_owner(make_account_key(account));
+ObjectId CityReader::find_account(const std::string& account,
+                                  std::uint32_t character_number) const {
+  return find_key_owner(make_account_key(account, character_number));
 }
 
 ObjectId CityReader::resolve_account(const std::string& account) const {
@@ -332,8 +333,9 @@ json summarize_object(const proto::Object& object) {
   const proto::PublicState state = game::get_public_state(object.data());
   json summary{{"id", std::to_string(object.id())}, {"kind", get_kind_name(object.data().kind())}};
   const std::string& key = object.data().unique_key();
-  if (key.starts_with(account_key_prefix)) {
-    summary["account"] = key.substr(account_key_prefix.size());
+  if (const std::optional<AccountKey> parsed = parse_account_key(key)) {
+    summary["account"] = parsed->account;
+    if (parsed->character_number > 1) summary["character"] = parsed->character_number;
   } else if (!key.empty()) {
     summary["key"] = key;
   }

@@ -15,11 +15,14 @@ class CityReader {
   explicit CityReader(const history::HistoryService& service) : service_(&service) {}
 
   // Returns 0 for an account that is not registered.
-  [[nodiscard]] ObjectId find_account(const std::string& account) const;
+  [[nodiscard]] ObjectId find_account(const std::string& account,
+                                      std::uint32_t character_number = 1) const;
   [[nodiscard]] ObjectId resolve_account(const std::string& account) const;
   // As HistoryReader::resolve_object. The object may have been deleted.
   [[nodiscard]] ObjectId resolve_object(const std::string& text) const;
   [[nodiscard]] history::ObjectState get_object(const std::string& text) const;
+  // While the copy of a shard is behind, its objects are outdated, and an absent one may exist.
+  void require_current_shard(ShardId shard) const;
   [[nodiscard]] proto::WorldDefinition get_definition() const;
   // By shard, with those that the console was started with.
   [[nodiscard]] std::vector<std::vector<std::string>> list_replica_addresses() const;
@@ -49,8 +52,6 @@ class CityReader {
   // Both return the shard that may have `id`, if it is in that state and another shard is not.
   [[nodiscard]] std::optional<ShardId> find_unreachable_shard(ObjectId id) const;
   [[nodiscard]] std::optional<ShardId> find_shard_without_node(ObjectId id) const;
-  // While the copy of a shard is behind, its objects are outdated, and an absent one may exist.
-  void require_current_shard(ShardId shard) const;
   [[nodiscard]] ObjectId find_key_owner(const std::string& key) const;
   [[nodiscard]] std::vector<Object> select_objects(
       const std::function<bool(const Object&)>& is_selected) const;

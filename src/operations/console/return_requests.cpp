@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "operations/console/api_error.h"
+#include "operations/console/user_characters.h"
 #include "operations/history/database/entry_rows.h"
 #include "operations/history/database/schema.h"
 
@@ -37,7 +38,7 @@ std::optional<Integer> find_integer(const json& arguments, const char* name) {
 }
 
 ReturnRequest read_request(const Backend& backend, const json& arguments) {
-  ReturnRequest request{.recipient = backend.city.resolve_account(arguments["account"]),
+  ReturnRequest request{.recipient = resolve_character(backend, arguments),
                         .transfer = find_integer<std::uint64_t>(arguments, "transfer"),
                         .as_of_sequence = find_integer<std::uint64_t>(arguments, "as_of_sequence"),
                         .quantity = find_integer<std::int64_t>(arguments, "quantity"),

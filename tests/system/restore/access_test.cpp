@@ -5,6 +5,7 @@
 
 #include "operations/backup/later_restrictions.h"
 #include "operations/console/operation_log.h"
+#include "protocol/codec/accounts.h"
 #include "protocol/game.pb.h"
 #include "tests/system/restore/restore_fixture.h"
 
@@ -246,6 +247,22 @@ TEST_F(RestoredAccessTest, KeepsUnloggedRestrictionsThatWereInheritedFromALaterC
 
   EXPECT_THAT(output, HasSubstr("Kept the later ban of account:ada"));
   EXPECT_THAT(output, HasSubstr("Kept the later removal of account:ada"));
+}
+
+TEST_F(RestoredAccessTest, LaterBanCoversAFurtherCharacterAndItsPendingAccessCopy) {
+  proto::Object& character = *initial_state.mutable_objects(1);
+  character.mutable_data()->set_unique_key(make_account_key("ada", 2));
+  const Authority directory(initial_state);
+  proto::Message& copy = *initial_state.add_messages();
+  copy.set_target(character.id());
+  copy.set_payload(
+      parse_text<proto::MessagePayload>("access_copy { revision: 1 }").SerializeAsString());
+
+  apply_restrictions({{"account:ada", {.ban_expiry_us = 7, .ban_reason = "spam"}}}, directory,
+                     /*cut_time_us=*/1, initial_state);
+
+  EXPECT_THAT(character.data().controller_state(), HasSubstr("spam"));
+  EXPECT_THAT(copy.payload(), HasSubstr("spam"));
 }
 
 TEST_F(RestoredAccessTest, LaterClusterWithdrawsOnlyTheNamesThatItHad) {

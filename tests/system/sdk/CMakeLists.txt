@@ -27,3 +27,12 @@ add_test(NAME SdkTest.CorrectsAndInterpolates
          COMMAND node ${CMAKE_CURRENT_SOURCE_DIR}/motion/c_motion_test.js $<TARGET_FILE:c_motion_client>)
 set_tests_properties(SdkTest.CorrectsAndInterpolates PROPERTIES LABELS sdk TIMEOUT 900 PROCESSORS 2
                      ENVIRONMENT NIMBARA_EXECUTABLE=$<TARGET_FILE:nimbara>)
+
+add_executable(c_character_client users/c_character_client.cpp)
+target_link_libraries(c_character_client PRIVATE nimbara_c)
+target_include_directories(c_character_client PRIVATE ${CMAKE_SOURCE_DIR})
+add_dependencies(sdk_tests c_character_client)
+add_test(NAME SdkTest.LoginQueue
+         COMMAND node ${CMAKE_CURRENT_SOURCE_DIR}/users/queue_test.js $<TARGET_FILE:c_character_client>)
+set_tests_properties(SdkTest.LoginQueue PROPERTIES LABELS sdk TIMEOUT 900 PROCESSORS 2
+                     ENVIRONMENT NIMBARA_EXECUTABLE=$<TARGET_FILE:nimbara>)

@@ -201,6 +201,17 @@ std::vector<Entry> describe_consumption(const ObjectStore& store,
   return entries;
 }
 
+// Returns whether it only fences an offline character, for a ticket or for the rules of users. The
+// entries of earlier releases' records must keep their ordinals, so a ban's fence stays a logout.
+bool is_fence(const ObjectStore& store, const Operation::ChangeLogin& change) {
+  const Object* character = store.find(ObjectId{change.character()});
+  if (change.nonce() != 0 || character == nullptr || character->data->input().login_nonce() != 0)
+    return false;
+  proto::ControllerState state;
+  return change.ticket() != 0 ||
+         (state.ParseFromString(character->data->controller_state()) && state.has_user());
+}
+
 std::vector<Entry> describe_operation(const ObjectStore& store, const Operation& operation) {
   switch (operation.type_case()) {
     case Operation::kCreate:
@@ -232,6 +243,7 @@ std::vector<Entry> describe_operation(const ObjectStore& store, const Operation&
     case Operation::kConsumeMessage:
       return describe_consumption(store, operation.consume_message());
     case Operation::kChangeLogin: {
+      if (is_fence(store, operation.change_login())) return {};
       Entry entry{.name = operation.change_login().nonce() == 0 ? "logout" : "login"};
       entry.related_ids = {ObjectId{operation.change_login().character()}};
       return {entry};
