@@ -19,11 +19,21 @@ test = {}
 ---@param body fun()
 function test.define(name, body) end
 
----Connects a client, and returns its character.
+---Connects a client, and returns its character. A refusal is an error, as in the next two.
 ---@param account string
----@param options? {is_privileged: boolean}
+---@param options? {is_privileged: boolean?, character: Object?, claims: table<string, any>?}
 ---@return Object
 function test.log_in(account, options) end
+
+---@param account string
+---@param name string
+---@return Object
+function test.create_character(account, name) end
+
+---@param account string
+---@param character Object
+---@param claims? table<string, any>
+function test.delete_character(account, character, claims) end
 
 ---@param player Object
 function test.log_out(player) end

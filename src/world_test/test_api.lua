@@ -51,7 +51,7 @@ end
 -- The script API.
 
 local function call_bridge(operation, ...)
-  service_character = service_character or engine.log_in("nimbara_test", "service")
+  service_character = service_character or engine.log_in("nimbara_test", nil, "service")
   local request = {operation = operation, arguments = {}, roots = {}}
   for index = 1, select("#", ...) do
     local argument = select(index, ...)
@@ -144,7 +144,16 @@ function test.define(name, body)
 end
 
 function test.log_in(account, options)
-  return settle_city(engine.log_in(account, options and options.is_privileged and "privileged" or "player"))
+  options = options or {}
+  return settle_city(engine.log_in(account, options.claims, options.is_privileged and "privileged" or "player", options.character))
+end
+
+function test.create_character(account, name)
+  return settle_city(engine.create_character(account, nil, name))
+end
+
+function test.delete_character(account, character, claims)
+  settle_city(engine.delete_character(account, claims, character))
 end
 
 function test.log_out(player)

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "auth/token.h"
 #include "gateway/server/gateway.h"
 #include "log/replica/replica_process.h"
 #include "log_store/bootstrap.h"
@@ -86,23 +85,31 @@ void TestCity::save_record(const proto::Record& record) {
                              proposer.reply->rejection_detail());
 }
 
-ObjectId TestCity::log_in(const std::string& account, TokenKind token_kind) {
+TestCity::Player& TestCity::start_client(TokenClaims claims, ClientOptions options) {
   Player& player = players_.emplace_back();
-  player.account = account;
+  player.account = claims.account;
   player.host = &cluster_.add_host(fmt::format("player-{}", players_.size()), Role::player);
-  const TokenClaims claims{.account = account,
-                           .expiry_time = gateway_.get_wall_time() + std::chrono::years(100),
-                           .is_privileged = token_kind != TokenKind::player,
-                           .is_service = token_kind == TokenKind::service};
-  const ClientOptions options{{fmt::format("ws://{}", gateway_address)},
-                              sign_token(claims, token_secret)};
+  claims.expiry_time = gateway_.get_wall_time() + std::chrono::years(100);
+  options.gateway_addresses = {fmt::format("ws://{}", gateway_address)};
+  options.token = sign_token(claims, token_secret);
   player.host->start([options, &player](Environment& environment) {
     return std::make_unique<Client>(environment, options, player);
   });
+  return player;
+}
+
+ObjectId TestCity::log_in(TokenClaims claims, ObjectId character) {
+  Player& player = start_client(std::move(claims), {.character = character});
   wait_until([&] { return player.get_client().is_logged_in(); }, "the login");
-  const ObjectId character = player.get_client().get_character();
-  latest_players_[character] = &player;
-  return character;
+  latest_players_[player.get_client().get_character()] = &player;
+  return player.get_client().get_character();
+}
+
+proto::CharacterList TestCity::request_characters(TokenClaims claims,
+                                                  const proto::CharacterRequest& request) {
+  const Player& player = start_client(std::move(claims), {.character_request = request});
+  wait_until([&] { return player.characters || player.get_client().is_finished(); }, "the request");
+  return player.characters.value_or(proto::CharacterList());
 }
 
 void TestCity::log_out(ObjectId character) {
@@ -171,9 +178,10 @@ TestCity::Player& TestCity::get_player(ObjectId character) {
 Client& TestCity::Player::get_client() const {
   if (host->is_running() && end_reason == SessionEndReason::none)
     return *host->get_process<Client>();
-  throw std::runtime_error(
-      fmt::format("the session of '{}' has ended: {}", account,
-                  host->get_failure().empty() ? get_reason_name(end_reason) : host->get_failure()));
+  throw std::runtime_error(fmt::format(
+      "the session of '{}' has ended: {}{}", account,
+      host->get_failure().empty() ? get_reason_name(end_reason) : host->get_failure(),
+      end_reason == SessionEndReason::logged_out || end_detail.empty() ? "" : ": " + end_detail));
 }
 
 }  // namespace nimbara::world_test

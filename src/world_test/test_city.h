@@ -2,14 +2,13 @@
 #pragma once
 
 #include "assets/asset.h"
+#include "auth/token.h"
 #include "client.h"
 #include "simulator/memory_file_system.h"
 #include "simulator/simulated_cluster.h"
 #include "world/change_planner.h"
 
 namespace nimbara::world_test {
-
-enum class TokenKind : std::uint8_t { player, privileged, service };
 
 // The methods advance the clock until their work is saved. They throw std::runtime_error if it is
 // refused or times out, or if a role has stopped.
@@ -18,8 +17,10 @@ class TestCity {
   // Applies `world` with the records of `nimbara apply`. `chunks` are those of its levels.
   TestCity(const world::World& world, const assets::ChunkMap& chunks, std::uint64_t seed);
 
-  // Returns the account's character.
-  ObjectId log_in(const std::string& account, TokenKind token_kind);
+  // Returns the character. `character` is as in ClientOptions.
+  ObjectId log_in(TokenClaims claims, ObjectId character);
+  proto::CharacterList request_characters(TokenClaims claims,
+                                          const proto::CharacterRequest& request);
   void log_out(ObjectId character);
   [[nodiscard]] proto::ActionResult perform_action(ObjectId character, const proto::Action& action);
   // Returns the events that the character's latest client has received since the last call.
@@ -39,7 +40,9 @@ class TestCity {
     void handle_game_event(const GameEvent& event) override { events.push_back(event); }
     void handle_connection_event(const ConnectionEvent& event) override {
       end_reason = event.end_reason;
+      end_detail = event.detail;
     }
+    void handle_characters(const proto::CharacterList& list) override { characters = list; }
     // Throws after the end of the session.
     [[nodiscard]] Client& get_client() const;
 
@@ -48,11 +51,14 @@ class TestCity {
     std::optional<proto::ActionResult> last_result;
     std::vector<GameEvent> events;
     SessionEndReason end_reason = SessionEndReason::none;
+    std::string end_detail;
+    std::optional<proto::CharacterList> characters;
   };
 
   void start_roles(const world::World& world, const assets::ChunkMap& chunks);
   void apply_world(const world::World& world);
   void save_record(const proto::Record& record);
+  Player& start_client(TokenClaims claims, ClientOptions options);
   void wait_until(const std::function<bool()>& condition, std::string_view subject);
   void check_roles() const;
   [[nodiscard]] Player& get_player(ObjectId character);

@@ -4,6 +4,7 @@
 
 #include <sstream>
 
+#include "auth/claims_value.h"
 #include "script/bindings/api.h"
 #include "script/bindings/libraries.h"
 #include "script/bindings/library_support.h"
@@ -24,6 +25,12 @@ constexpr std::string_view test_api_source =
 constexpr script::Budget test_budget{200'000'000, 1 << 30, 5min};
 constexpr double max_clock_advance_s = 86'400;
 constexpr double max_wall_clock_shift_s = 366 * 86'400;
+
+// The first two arguments are the account and the further claims.
+TokenClaims read_claims(lua_State* state) {
+  return {.account = script::read_name(state, 1),
+          .json = format_claims(script::read_value(state, 2, "claims"))};
+}
 
 void push_chunk(lua_State* state, std::string_view source, const std::string& name) {
   constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
@@ -114,6 +121,8 @@ void TestDriver::push_engine(lua_State* state) {
   const luaL_Reg functions[] = {
       {"compile_file", call_method<&TestDriver::compile_file>},
       {"log_in", call_method<&TestDriver::log_in>},
+      {"create_character", call_method<&TestDriver::create_character>},
+      {"delete_character", call_method<&TestDriver::delete_character>},
       {"log_out", call_method<&TestDriver::log_out>},
       {"perform_action", call_method<&TestDriver::perform_action>},
       {"take_events", call_method<&TestDriver::take_events>},
@@ -147,10 +156,28 @@ int TestDriver::compile_file(lua_State* state) {
 }
 
 int TestDriver::log_in(lua_State* state) {
-  constexpr const char* kind_names[] = {"player", "privileged", "service", nullptr};
-  const auto token_kind = static_cast<TokenKind>(luaL_checkoption(state, 2, nullptr, kind_names));
-  push_object(state, get_city().log_in(script::read_name(state, 1), token_kind));
+  TokenClaims claims = read_claims(state);
+  claims.is_privileged = get_string(state, 3) != "player";
+  claims.is_service = get_string(state, 3) == "service";
+  const ObjectId character = lua_isnoneornil(state, 4) ? ObjectId{} : read_object_id(state, 4);
+  push_object(state, get_city().log_in(std::move(claims), character));
   return 1;
+}
+
+int TestDriver::create_character(lua_State* state) {
+  proto::CharacterRequest request;
+  request.mutable_create()->set_name(script::read_name(state, 3));
+  push_object(
+      state,
+      ObjectId{get_city().request_characters(read_claims(state), request).created_character()});
+  return 1;
+}
+
+int TestDriver::delete_character(lua_State* state) {
+  proto::CharacterRequest request;
+  request.set_delete_character(to_number(read_object_id(state, 3)));
+  get_city().request_characters(read_claims(state), request);
+  return 0;
 }
 
 int TestDriver::log_out(lua_State* state) {

@@ -30,6 +30,8 @@ class TestDriver {
   // The functions of the table `engine`.
   int compile_file(lua_State* state);
   int log_in(lua_State* state);
+  int create_character(lua_State* state);
+  int delete_character(lua_State* state);
   int log_out(lua_State* state);
   int perform_action(lua_State* state);
   int take_events(lua_State* state);

@@ -1,8 +1,9 @@
 local notify = require("lib.notify")
 
--- Runs once per character. The accounts of the browser page are named "guest:NAME".
+-- Runs once per character. Only one that a login has created lacks a name.
+-- The accounts of the browser page are named "guest:NAME".
 nimbara.on_create("character", function(player)
-  player.name = (player.account or ""):gsub("^guest:", "")
+  if player.name == "" then player.name = (player.account or ""):gsub("^guest:", "") end
 end)
 
 nimbara.on_login(function(player)
