@@ -42,8 +42,11 @@ std::uint64_t choose_boundary(const std::vector<std::uint64_t>& keys, std::size_
 
 }  // namespace
 
+// The ranges belong to threads 0, 2, 4, ..., 5, 3, 1. A new thread in the middle moves at most a
+// third of the sessions of several threads; one at the end would move half.
 std::size_t ThreadAreas::find_thread(std::uint64_t key) const {
-  return std::ranges::upper_bound(boundaries_, key) - boundaries_.begin();
+  const std::size_t range_index = std::ranges::upper_bound(boundaries_, key) - boundaries_.begin();
+  return std::min(2 * range_index, 2 * (boundaries_.size() - range_index) + 1);
 }
 
 void ThreadAreas::divide_keys(std::vector<std::uint64_t> keys, std::size_t thread_count) {

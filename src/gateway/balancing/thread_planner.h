@@ -8,7 +8,7 @@
 
 namespace nimbara::gateway {
 
-// Ranges of the keys of protocol/codec/area_keys.h. Thread n serves the nth range.
+// Ranges of the keys of protocol/codec/area_keys.h. Each thread serves one.
 class ThreadAreas {
  public:
   [[nodiscard]] std::size_t get_thread_count() const { return boundaries_.size() + 1; }
