@@ -35,11 +35,15 @@ FramePublisher::FramePublisher(GatewayContext& context, PlayerChannel& channel,
       private_view_(context.feeds.world),
       spectator_(context.feeds.world) {}
 
+bool FramePublisher::must_defer_subscription() const {
+  if (has_subscribed() || is_resumed_) return false;
+  const ShardFeed* feed = context_.feeds.links.find_feed(lookup_.get_shard());
+  return feed != nullptr &&
+         feed->subscription.count_unanswered_cells() >= max_unanswered_cell_count;
+}
+
 void FramePublisher::follow_character(const Object& character) {
-  if (!has_subscribed() && !is_resumed_) {
-    const ShardFeed& feed = context_.feeds.links.open_feed(lookup_.get_shard());
-    if (feed.subscription.count_unanswered_cells() >= max_unanswered_cell_count) return;
-  }
+  if (must_defer_subscription()) return;
   const Object& viewpoint = can_spectate_ ? spectator_.follow_target(character) : character;
   // The first call precedes the login's request, and follows any backlog of the character's feed.
   if (std::exchange(viewpoint_, &viewpoint) == nullptr && !is_resumed_)

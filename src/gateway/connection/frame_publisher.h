@@ -41,6 +41,7 @@ class FramePublisher {
   // Subscribes to the view of `character`, or closes the channel if that is refused. A login's
   // first subscription waits while the feed has a backlog of snapshots.
   void follow_character(const Object& character);
+  [[nodiscard]] bool must_defer_subscription() const;
   [[nodiscard]] bool has_subscribed() const { return viewpoint_ != nullptr; }
   // Returns whether the mirror has everything for the first frame.
   [[nodiscard]] bool can_start_view(Instant now);

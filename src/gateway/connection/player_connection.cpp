@@ -37,6 +37,16 @@ ClientState make_client_state(const GatewayContext& context, Instant now) {
           .deactivation_limiter = {max_deactivations_per_second, deactivation_burst, now}};
 }
 
+// A client answers each heartbeat before its login. At the usual rate, thousands of waiting logins
+// would cost half as much as their sessions.
+Duration choose_heartbeat_interval(const PlayerSession& session, const PlayerChannel& channel,
+                                   const ClientState& client) {
+  constexpr Duration login_interval = 400ms;
+  const bool is_waiting =
+      !session.get_proof() && channel.get_send_time() > client.accept_time + login_interval;
+  return is_waiting ? login_interval : GatewayTiming::heartbeat_interval;
+}
+
 bool has_log_contact(ShardLinks& links) {
   return std::ranges::any_of(links.get_feeds(),
                              [](const auto& entry) { return !entry.second.monitor.is_stalled(); });
@@ -172,13 +182,15 @@ void PlayerConnection::check_session(Instant now) {
   PlayerSession* session = find_session();
   if (session == nullptr) return;
   session->advance_session(now);
-  if (now - channel_.get_send_time() >= GatewayTiming::heartbeat_interval) send_heartbeat(now);
+  if (now - channel_.get_send_time() >= choose_heartbeat_interval(*session, channel_, client_))
+    send_heartbeat(now);
 }
 
 Instant PlayerConnection::get_check_time() const {
   if (!session_) return Instant::max();
-  return std::min(session_->get_advance_time(),
-                  channel_.get_send_time() + GatewayTiming::heartbeat_interval);
+  return std::min(
+      session_->get_advance_time(),
+      channel_.get_send_time() + choose_heartbeat_interval(*session_, channel_, client_));
 }
 
 void PlayerConnection::dispatch_message(const proto::ToGateway& message, Instant now) {

@@ -149,6 +149,7 @@ void PlayerSession::advance_session(Instant now) {
 }
 
 bool PlayerSession::try_complete_join(Instant now) {
+  if (frames_.must_defer_subscription()) return false;
   advance_session(now);
   const Object* character = find_controlled_character();
   const std::optional<proto::SessionProof>& proof = get_proof();
