@@ -9,6 +9,7 @@ The [manual](../docs) describes the present.
 
 - [Prior art](prior-art.md)
 - [10,000 players on one shard](ten-thousand-players.md)
+- [A mass login on one shard](mass-login.md)
 - [The baseline, and the goals that it misses](baseline.md)
 - [Comparing with Colyseus and Valkey](peer-comparison.md)
 - [The starting point for the speed work](starting-figures.md)

@@ -39,7 +39,7 @@ These ran at fc33cb2d, with single-threaded gateways, and with `perf record` for
 | `one_shard_10x`; 16 | None | | The run ended after 186 s with an empty report. |
 
 At second 50 of the last run, libcrypto had 24% of all samples, against 2.3% with 3,000 players, and snapshot copies were among the top
-functions. That suggests repeated TLS handshakes and subscriptions. It was not traced.
+functions. That suggests repeated TLS handshakes and subscriptions. [mass-login.md](mass-login.md) has the causes.
 
 ## The teleport backlog in the four-shard audit
 
