@@ -122,10 +122,24 @@ class BodyMover {
   Vector3 position_;
 };
 
+// Returns where a step ends that only follows open ground.
+std::optional<Vector3> try_open_step(const LocalGeometry& geometry, Vector3 start,
+                                     Vector3 displacement) {
+  Vector3 end = start + Vector3{displacement.x, displacement.y, 0};
+  const std::optional<Ground> ground = geometry.find_ground(end, step_height);
+  if (!ground || std::abs(ground->height - start.z) > get_distance(start, end)) return std::nullopt;
+  end.z = ground->height;
+  return geometry.is_open_ground(start, end) ? std::optional(end) : std::nullopt;
+}
+
 }  // namespace
 
 Body step_body(const LocalGeometry& geometry, Body body, const MoveCommand& command,
                Duration step_duration) {
+  if (body.vertical_speed == 0 && !command.is_jump) {
+    if (const auto end = try_open_step(geometry, body.position, command.displacement))
+      return {*end};
+  }
   BodyMover mover(geometry, body.position);
   if (command.is_jump && body.vertical_speed == 0 && mover.is_on_ground())
     body.vertical_speed = to_quanta(jump_speed_mps);

@@ -14,6 +14,13 @@ using glm::dvec3;
 constexpr double cache_margin_m = 1.5;
 constexpr double max_bevel_width = 0.25 * quanta_per_meter;
 
+constexpr double max_ground_deviation = 0.15 * quanta_per_meter;  // From the feet, on open ground.
+
+bool is_walkable_slope(double normal_z) {
+  static const double min_normal_z = std::cos(glm::radians(double{level::agent_max_slope_degrees}));
+  return normal_z >= min_normal_z;
+}
+
 // Returns the shortest vector from the segment between `first` and `second` to the z axis between
 // `low` and `high`.
 dvec3 separate_edge(const dvec3& first, const dvec3& second, double low, double high) {
@@ -72,12 +79,11 @@ std::optional<level::RayHit> LocalGeometry::cast_ray(Vector3 start, Vector3 end)
 }
 
 std::optional<Ground> LocalGeometry::probe_ground(Vector3 feet, std::int32_t max_depth) const {
-  static const double min_normal_z = std::cos(glm::radians(double{level::agent_max_slope_degrees}));
   const Vector3 top{feet.x, feet.y, std::max(feet.z + step_height, floor_height_)};
   const Vector3 bottom{feet.x, feet.y, std::max(feet.z - max_depth, floor_height_)};
   if (const std::optional<level::RayHit> hit = cast_ray(top, bottom)) {
     const auto [x, y, z] = hit->normal;
-    return Ground{hit->position.z, {x, y, z}, z >= min_normal_z};
+    return Ground{hit->position.z, {x, y, z}, is_walkable_slope(z)};
   }
   if (bottom.z == floor_height_) return Ground{floor_height_, {0, 0, 1}, true};
   return std::nullopt;
@@ -111,6 +117,26 @@ std::optional<Ground> LocalGeometry::find_support(Vector3 feet, std::int32_t max
     if (!steep_ground) steep_ground = ground;
   }
   return steep_ground;
+}
+
+bool LocalGeometry::is_open_ground(Vector3 start, Vector3 end) const {
+  level::Bounds box{start, start};
+  box.include_point(end);
+  box = box.add_margin(body_radius);
+  box.max.z += body_height;
+  cache_triangles(box);
+  return std::ranges::all_of(triangles_, [&](const auto& entry) {
+    if (!entry.first.overlaps(box)) return true;
+    const level::Triangle& triangle = *entry.second;
+    const dvec3 normal =
+        glm::cross(to_vector(triangle[1] - triangle[0]), to_vector(triangle[2] - triangle[0]));
+    const auto is_near_plane = [&](Vector3 feet) {
+      return std::abs(glm::dot(normal, to_vector(feet - triangle[0]))) <=
+             max_ground_deviation * std::abs(normal.z);
+    };
+    return is_near_plane(start) && is_near_plane(end) &&
+           is_walkable_slope(std::abs(normal.z) / std::max(glm::length(normal), 1.0));
+  });
 }
 
 std::optional<dvec3> LocalGeometry::find_overlap(const Capsule& capsule, Vector3 feet) const {
