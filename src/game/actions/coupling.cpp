@@ -6,6 +6,8 @@
 #include "game/actions/health.h"
 #include "game/actions/loans.h"
 #include "game/space/motion.h"
+#include "game/space/obstacle_map.h"
+#include "game/space/raycast.h"
 #include "game/space/speed.h"
 #include "game/space/terrain.h"
 #include "game/transaction/objects.h"
@@ -84,6 +86,25 @@ void vacate_seat(Transaction& transaction, const Object& rider, const Object& ve
                  get_speed_mm_per_s(vehicle.pose.velocity, transaction.get_definition().tick_hz()));
 }
 
+void gather_group(Transaction& transaction, ObjectId member, const Pose& pose) {
+  const ObjectStore& store = transaction.get_store();
+  for (const ObjectId id : store.collect_group(store.get(member))) {
+    if (store.get(id).pose.position != pose.position) pull_root(transaction, id, pose);
+  }
+}
+
+// On a level, the offset of a trailer may have taken it behind a wall or into a hill.
+void free_detached_child(Transaction& transaction, const Object& child, const Pose& parent_pose) {
+  const ObstacleMap* obstacles = transaction.get_obstacles();
+  if (obstacles == nullptr || obstacles->get_terrain().find_level(parent_pose.instance) == nullptr)
+    return;
+  constexpr Vector3 center{0, 0, quanta_per_meter / 2};
+  std::size_t test_count = 0;
+  if (cast_ray(obstacles->get_terrain(), {parent_pose.instance, parent_pose.position + center},
+               child.pose.position + center, test_count))
+    gather_group(transaction, child.id, parent_pose);
+}
+
 }  // namespace
 
 Steering find_steering(const ObjectStore& store, const Object& member) {
@@ -138,9 +159,7 @@ void grapple(Transaction& transaction, const Object& target) {
   couple_objects(transaction, transaction.get_object(target.id), actor);
   // A level stops only the steering root, so an offset would take the target through a wall.
   if (find_level_definition(transaction.get_definition(), actor.pose.instance) == nullptr) return;
-  for (const ObjectId id : store.collect_group(transaction.get_actor())) {
-    if (store.get(id).pose.position != actor.pose.position) pull_root(transaction, id, actor.pose);
-  }
+  gather_group(transaction, actor.id, actor.pose);
 }
 
 void release(Transaction& transaction) {
@@ -169,6 +188,7 @@ void detach_object(Transaction& transaction, const Object& target) {
   transaction.unlink_objects(target.id, parent_id);
   set_parent(transaction, target, ObjectId{});
   vacate_seat(transaction, target, transaction.get_object(parent_id));
+  free_detached_child(transaction, target, transaction.get_object(parent_id).pose);
 }
 
 void remove_couplings(Transaction& transaction, ObjectId id) {
@@ -181,6 +201,7 @@ void remove_couplings(Transaction& transaction, ObjectId id) {
     if (state_byte_count <= max_detached_state_byte_count)
       set_parent(transaction, child, ObjectId{});
     vacate_seat(transaction, child, transaction.get_object(id));
+    free_detached_child(transaction, child, transaction.get_object(id).pose);
   }
   const Object object = transaction.get_object(id);
   if (find_parent(store, object) != nullptr) detach_object(transaction, object);

@@ -164,6 +164,15 @@ TEST_F(LevelMovementTest, GrappledCharacterDoesNotPassAWallAheadOfItsCarrier) {
   EXPECT_NEAR(get_x_m(carol), 529.75, 0.01);
 }
 
+TEST_F(LevelMovementTest, TrailerThatIsDetachedInsideTheRampMovesToItsVehicle) {
+  const ObjectId car = add_car();
+  const ObjectId trailer = add_object(game::make_container({}, make_pose(494, 100)));
+  start_on_level();
+  ASSERT_EQ(run_action(alice_, game::make_attach_action(trailer, car)), proto::RESULT_OK);
+  ASSERT_EQ(run_action(alice_, make_action(trailer, "detach_object {}")), proto::RESULT_OK);
+  EXPECT_EQ(get_object(trailer).pose, get_object(car).pose);
+}
+
 TEST_F(LevelMovementTest, NeitherLoginsNorGrapplesSlowAFall) {
   const ObjectId carol = add_character(486, 100);
   start_on_level();
