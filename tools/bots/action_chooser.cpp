@@ -1,5 +1,6 @@
 #include "tools/bots/action_chooser.h"
 
+#include "combat.h"
 #include "tools/bots/actions.h"
 #include "tools/bots/target_lookup.h"
 
@@ -66,6 +67,13 @@ std::optional<proto::Action> ActionChooser::draw_action(ActionKind kind) {
   if (!needs_target(kind)) return make_action(kind, {}, item);
   const ObjectId target = draw_target(kind);
   if (target == ObjectId{}) return std::nullopt;
+  // A light bot displays nobody, so its attack has no aim.
+  const Client& client = player.get_client();
+  if (const auto pose =
+          kind == ActionKind::attack ? client.get_displayed_pose(target) : std::nullopt) {
+    const Vector3 eye = client.get_private_state().pose.position + Vector3{0, 0, to_quanta(1.5)};
+    return make_shot(client, item, eye, pose->position + Vector3{0, 0, quanta_per_meter} - eye);
+  }
   return make_action(context_.get_scenario(), kind, target, item, amount);
 }
 

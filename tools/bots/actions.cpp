@@ -47,6 +47,9 @@ proto::Action make_action(ActionKind kind, ObjectId target, ObjectId item, std::
     case ActionKind::remote_give:
       action.mutable_remote_give()->set_item(item_number);
       break;
+    case ActionKind::attack:
+      action.mutable_attack()->set_item(item_number);
+      break;
     case ActionKind::chat:
       action.clear_target();
       action.mutable_chat()->set_text("Hello");
@@ -69,7 +72,7 @@ bool needs_target(ActionKind kind) {
 bool needs_own_item(ActionKind kind) {
   return kind == ActionKind::sell || kind == ActionKind::trade || kind == ActionKind::give ||
          kind == ActionKind::store || kind == ActionKind::consume ||
-         kind == ActionKind::remote_give;
+         kind == ActionKind::remote_give || kind == ActionKind::attack;
 }
 
 bool needs_inspection(ActionKind kind) {

@@ -32,7 +32,7 @@ std::span<const std::string_view> get_names(MovementPattern) {
 std::span<const std::string_view> get_names(ActionKind) {
   static constexpr std::string_view names[] = {
       "buy",         "sell",  "trade",   "give",       "take",        "store", "consume",
-      "toggle_door", "mount", "grapple", "remote_pay", "remote_give", "chat"};
+      "toggle_door", "mount", "grapple", "remote_pay", "remote_give", "chat",  "attack"};
   return names;
 }
 

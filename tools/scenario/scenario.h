@@ -200,6 +200,7 @@ enum class ActionKind : std::uint8_t {
   remote_pay,
   remote_give,
   chat,
+  attack,
 };
 
 struct ActionPhase {

@@ -117,7 +117,7 @@ void read_movement_phases(const TableReader& root, Scenario& scenario) {
 std::map<ActionKind, double> read_mix(const TableReader& table) {
   const TableReader weights = table.get_table(
       "mix", {"buy", "sell", "trade", "give", "take", "store", "consume", "toggle_door", "mount",
-              "grapple", "remote_pay", "remote_give", "chat"});
+              "grapple", "remote_pay", "remote_give", "chat", "attack"});
   std::map<ActionKind, double> mix;
   for (const std::string_view name : get_names(ActionKind{})) {
     double weight = 0;

@@ -37,6 +37,23 @@ int count_operators(const Scenario& scenario) {
   return static_cast<int>(std::min(std::ceil(count), max_operator_count));
 }
 
+// Makes every item a weapon that deals 1. No run incapacitates a character, whose bot would stop.
+void add_weapons(proto::CreateWorld& world) {
+  proto::Content content;
+  content.ParseFromString(world.definition().content());
+  proto::TypeDefinition& type = *content.add_types();
+  type.set_name("bot_weapon");
+  type.set_kind(proto::KIND_ITEM);
+  type.mutable_public_state()->set_weapon_damage(1);
+  world.mutable_definition()->set_content(content.SerializeAsString());
+  for (proto::Object& object : *world.mutable_objects()) {
+    proto::PublicState state = game::get_public_state(object.data());
+    if (object.data().kind() == proto::KIND_ITEM) state.set_weapon_damage(1);
+    if (object.data().kind() == proto::KIND_PLAYER_CHARACTER) state.set_max_health(1'000'000);
+    object.mutable_data()->set_public_state(state.SerializeAsString());
+  }
+}
+
 class WorldGenerator {
  public:
   explicit WorldGenerator(const Scenario& scenario)
@@ -56,6 +73,10 @@ class WorldGenerator {
       add_player("", index - 1, zones_.draw_point(std::nullopt, random_));
     }
     define_world(*result_.world.mutable_definition());
+    if (std::ranges::any_of(scenario_.actions, [](const ActionPhase& phase) {
+          return phase.mix.contains(ActionKind::attack);
+        }))
+      add_weapons(result_.world);
     if (const int count = scenario_.city.level_triangle_count; count > 0)
       add_level(generate_level(result_.world, count), result_.world);
     divide_city();
