@@ -109,6 +109,7 @@ class CapacityTest : public testing::TestWithParam<std::uint64_t> {
 
 TEST_P(CapacityTest, OverloadedLogSlowsTheClock) {
   std::vector<SimulatedHost*> hosts;
+  hosts.reserve(city_.replicas.size());
   for (const SimulatedCity::Replica& replica : city_.replicas) hosts.push_back(replica.host);
   const auto report = run_overload(hosts, &SimulatedHost::receive_duration);
   EXPECT_THAT(report.result_counts, testing::ElementsAre(testing::Key(proto::RESULT_OK)));

@@ -11,10 +11,9 @@ class OutageTest : public testing::TestWithParam<std::uint64_t> {
   OutageTest() { city_.cluster.run_for(6s); }
 
   std::vector<ObjectId> add_characters() {
-    std::vector<ObjectId> characters;
-    for (int index = 0; index < 12; ++index)
-      characters.push_back(
-          builder_.add_character(make_pose(40 * index + 20, index * 130 % 500), 0));
+    std::vector<ObjectId> characters(12);
+    for (int index = 0; index < std::ssize(characters); ++index)
+      characters[index] = builder_.add_character(make_pose(40 * index + 20, index * 130 % 500), 0);
     return characters;
   }
   [[nodiscard]] std::vector<SimulatedHost*> list_servers() const {

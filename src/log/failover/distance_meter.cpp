@@ -33,7 +33,8 @@ Duration DistanceMeter::measure_distance(Instant now) {
     const Role role = peer.identity.role;
     if (!peer.has_sent_hello || (role != Role::gateway && role != Role::simulation)) continue;
     auto& [round_trip, request_count] = samples_[connection];
-    if (++request_count <= initial_request_count || request_count % later_request_divisor == 0)
+    ++request_count;
+    if (request_count <= initial_request_count || request_count % later_request_divisor == 0)
       peers_.send(connection, message);
     if (round_trip == Duration::max()) continue;
     sums[role].first += round_trip;
