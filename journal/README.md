@@ -104,6 +104,8 @@ The [manual](../docs) describes the present.
 - [The TypeScript client](typescript-client.md)
 - [The C interface and the installed SDK](c-interface.md)
 - [The play page](play-page.md)
+- [The play page in 3D](play-page-3d.md)
+- [Extrapolation and corrections](extrapolation.md)
 
 ## Game rules, worlds and scripts
 

@@ -27,7 +27,7 @@ export function startWeaponControls(client: Client, avatar: Avatar, scene: Scene
     const direction = position.sub(origin);
     avatar.setHeading(Math.atan2(direction.y, direction.x));
     scene.showTracer(origin, direction.clone().clampLength(0, weapon.weaponRange).add(origin));
-    // The server rewinds the target to the pose of the frame that the player has seen.
+    // The server rewinds the target to its displayed pose.
     const hit = figure && { target: figure.object, targetPosition: figure.pose };
     actionSender.runAction({ label: "Shoot", subject: String(now), send: () => client.shoot(weapon, { origin, direction, ...hit }) });
   };

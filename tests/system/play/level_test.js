@@ -101,11 +101,7 @@ await test("docs/blender.md leads from an export to walking, and a player shoots
     const { x, y, z, correctionCount } = await player.readPose();
     assert.deepEqual([Math.abs(x), y, z, correctionCount], [0, 18.7, 3, 0], "the wall stops the character on the terrace");
 
-    // The camera turns by half a turn, so the wall is where it would be.
-    await player.page.mouse.move(100, 400);
-    await player.page.mouse.down();
-    await player.page.mouse.move(100 + Math.PI / 0.005, 400);
-    await player.page.mouse.up();
+    await player.turnCamera(Math.PI); // The wall is then between the character and the camera's usual position.
     await player.holdKeyUntil("w", (_, y) => y < 18);
     await player.waitForOwnFigure();
 

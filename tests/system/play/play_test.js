@@ -11,6 +11,15 @@ import { PlayerPage, runInCity } from "./player_page.js";
 const MARKUP = '<img src=x onerror="throw 1"> é';
 const SCREENSHOT_PATH = process.env.NIMBARA_SCREENSHOT;
 
+async function saveScreenshot(player) {
+  await player.turnCamera(0.3);
+  await player.page.mouse.wheel(0, 450);
+  await player.waitForFrames(4);
+  await player.submitChat("Race you to the roof");
+  await player.waitForFrames(2);
+  await player.page.screenshot({ path: SCREENSHOT_PATH });
+}
+
 await test("a newcomer plays in the demo city", () => {
   const initOptions = ["--demo", "--simulation-node-count", "3"];
   const upOptions = ["--bots", SCREENSHOT_PATH ? "300" : "100"];
@@ -45,7 +54,7 @@ await test("a newcomer plays in the demo city", () => {
     await player.submitChat("Still here, and so is my pizza");
     await player.waitForText("#messages", "You: Still here");
     await player.waitForText("#messages b", /^(?!You)/);
-    if (SCREENSHOT_PATH) await player.page.screenshot({ path: SCREENSHOT_PATH });
+    if (SCREENSHOT_PATH) return saveScreenshot(player);
 
     await player.walkTo(850, 1160);
     const trade = async () => {

@@ -72,14 +72,27 @@ export class PlayerPage {
 
   // Returns the red, green and blue of each pixel in the scene's central column.
   readPixelColumn() {
-    return this.page.evaluate(async () => {
-      await new Promise(globalThis.requestAnimationFrame); // The page's own callback precedes this one.
+    return this.page.evaluate(() => {
       const scene = globalThis.document.getElementById("scene");
       const context = new globalThis.OffscreenCanvas(1, scene.height).getContext("2d");
       context.drawImage(scene, -Math.floor(scene.width / 2), 0);
       const { data } = context.getImageData(0, 0, 1, scene.height);
       return Array.from({ length: scene.height }, (_, row) => [...data.subarray(4 * row, 4 * row + 3)]);
     });
+  }
+
+  // Returns the time that `frameCount` frames have taken, in ms. The page clears its labels once for each.
+  waitForFrames(frameCount) {
+    const countFrames = (remainingCount) =>
+      new Promise((resolve) => {
+        const startTime = performance.now();
+        const context = globalThis.document.getElementById("labels").getContext("2d");
+        context.clearRect = (...rectangle) => {
+          globalThis.CanvasRenderingContext2D.prototype.clearRect.apply(context, rectangle);
+          if (--remainingCount === 0) resolve(performance.now() - startTime);
+        };
+      });
+    return this.page.evaluate(countFrames, frameCount);
   }
 
   async waitForPixels(description, isMatch) {
@@ -89,6 +102,16 @@ export class PlayerPage {
 
   waitForOwnFigure() {
     return this.waitForPixels("the own yellow shirt", ([red, green, blue]) => red > 140 && green > 0.78 * red && green < red && blue < 0.5 * red);
+  }
+
+  // `angle` is clockwise, in radians.
+  async turnCamera(angle) {
+    const { mouse } = this.page;
+    await mouse.move(320, 300);
+    await mouse.down();
+    await mouse.move(320 + angle / 0.005, 300);
+    await mouse.up();
+    await this.waitForFrames(2);
   }
 
   async holdKeyUntil(key, predicate) {

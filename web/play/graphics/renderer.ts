@@ -45,17 +45,24 @@ function createSky(): Mesh {
   return sky;
 }
 
-function createContext(canvas: HTMLCanvasElement, antialias: boolean): WebGL2RenderingContext {
+function createContext(canvas: OffscreenCanvas, antialias: boolean): WebGL2RenderingContext {
   const context = canvas.getContext("webgl2", { antialias, alpha: false });
   if (!context) throw new Error("this browser has no WebGL 2");
   return context;
 }
 
 function detectSoftwareRendering(): boolean {
-  const context = createContext(document.createElement("canvas"), false);
+  const context = createContext(new OffscreenCanvas(1, 1), false);
   const extension = context.getExtension("WEBGL_debug_renderer_info");
   const name = context.getParameter(extension?.UNMASKED_RENDERER_WEBGL ?? context.RENDERER) as string;
   return /swiftshader|llvmpipe|software|basic render/i.test(name);
+}
+
+async function waitForCommands(context: WebGL2RenderingContext): Promise<void> {
+  const fence = context.fenceSync(context.SYNC_GPU_COMMANDS_COMPLETE, 0);
+  context.flush();
+  while (fence && context.clientWaitSync(fence, 0, 0) === context.TIMEOUT_EXPIRED) await new Promise((resolve) => setTimeout(resolve));
+  context.deleteSync(fence);
 }
 
 export class Renderer {
@@ -63,6 +70,9 @@ export class Renderer {
   /** With it, edges are antialiased, and moving objects cast shadows. */
   readonly isHighQuality: boolean;
   readonly #renderer: WebGLRenderer;
+  readonly #buffer = new OffscreenCanvas(1, 1);
+  readonly #canvas: HTMLCanvasElement;
+  readonly #isSoftware = detectSoftwareRendering();
   readonly #sky = createSky();
   readonly #isResolutionFixed: boolean;
   #resolutionScale = 1;
@@ -71,10 +81,11 @@ export class Renderer {
 
   /** Throws if the browser has no WebGL. */
   constructor(canvas: HTMLCanvasElement) {
+    this.#canvas = canvas;
     const quality = new URLSearchParams(location.search).get("quality");
     this.#isResolutionFixed = quality === "high";
-    this.isHighQuality = quality ? quality === "high" : !detectSoftwareRendering();
-    this.#renderer = new WebGLRenderer({ canvas, context: createContext(canvas, this.isHighQuality) });
+    this.isHighQuality = quality ? quality === "high" : !this.#isSoftware;
+    this.#renderer = new WebGLRenderer({ canvas: this.#buffer, context: createContext(this.#buffer, this.isHighQuality) });
     Object.assign(this.#renderer.shadowMap, { enabled: true, autoUpdate: false });
     const { shadow } = sun;
     sun.castShadow = true;
@@ -96,14 +107,19 @@ export class Renderer {
     return (this.#renderer.shadowMap.needsUpdate = isStale || this.isHighQuality);
   }
 
-  /** `frameDuration` is the time since the last call, in ms. */
-  drawFrame(camera: Camera, frameDuration: number): void {
+  /** `frameDuration` is the time since the last call, in ms. Resolves when the canvas has the frame. */
+  async drawFrame(camera: Camera, frameDuration: number): Promise<void> {
     if (!this.#isResolutionFixed) this.#adaptResolution(frameDuration);
     const size = [innerWidth, innerHeight, this.#resolutionScale * (this.isHighQuality ? devicePixelRatio : 1)] as const;
     if (size.join() !== this.#size) this.#renderer.setDrawingBufferSize(...size);
     this.#size = size.join();
     this.#sky.position.copy(camera.position);
     this.#renderer.render(this.scene, camera);
+    // Taking an unfinished image would block the client and the physics for the whole frame.
+    if (this.#isSoftware) await waitForCommands(this.#renderer.getContext() as WebGL2RenderingContext);
+    const { width, height } = this.#buffer;
+    if (this.#canvas.width !== width || this.#canvas.height !== height) Object.assign(this.#canvas, { width, height });
+    this.#canvas.getContext("bitmaprenderer")?.transferFromImageBitmap(this.#buffer.transferToImageBitmap());
   }
 
   #adaptResolution(frameDuration: number): void {

@@ -50,6 +50,7 @@ export class Scene {
   readonly #graphics?: ReturnType<typeof createGraphics>;
   #surroundings?: Surroundings;
   #visibleFigures: Figure[] = [];
+  #isDrawing = false;
   #frameTime = performance.now();
 
   constructor(client: Client, avatar: Avatar) {
@@ -90,7 +91,9 @@ export class Scene {
     this.#graphics?.models.showTracer(start, end);
   }
 
+  /** Does nothing while the previous frame is unfinished. */
   drawFrame(layout: Layout, now: number): void {
+    if (this.#isDrawing) return;
     const client = this.#client;
     const { camera, focus } = this.view;
     const frameDuration = now - this.#frameTime;
@@ -110,8 +113,11 @@ export class Scene {
     const findFigure = (object?: WorldObject) => this.#visibleFigures.find((figure) => figure.object === object);
     models.updateInstances(this.#visibleFigures, trees, solids, renderer.prepareShadows(focus, !isCurrent));
     models.markFigures(findFigure(client.self), findFigure(this.selected));
-    renderer.drawFrame(camera, frameDuration);
-    this.labels.drawLabels(figures, own, camera, solids);
+    this.#isDrawing = true;
+    void renderer
+      .drawFrame(camera, frameDuration)
+      .then(() => this.labels.drawLabels(figures, own, camera, solids))
+      .finally(() => (this.#isDrawing = false));
   }
 
   #castPointerRay({ x, y }: Point) {

@@ -106,10 +106,7 @@ export async function createPage(options) {
     for (const name of ["clearRect", "drawImage", "fill", "fillRect", "fillText", "putImageData", "stroke", "strokeRect", "strokeText"]) {
       globalThis.CanvasRenderingContext2D.prototype[name] = () => {};
     }
-    const { getContext } = globalThis.HTMLCanvasElement.prototype;
-    globalThis.HTMLCanvasElement.prototype.getContext = function (type, ...options) {
-      return type === "webgl2" ? null : getContext.call(this, type, ...options);
-    };
+    globalThis.OffscreenCanvas.prototype.getContext = () => null; // The play page also runs without WebGL.
   });
   return page;
 }
