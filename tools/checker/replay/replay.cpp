@@ -72,6 +72,11 @@ void Replay::apply_record(const proto::DumpEntry& entry) {
       break;
     case proto::Record::kChangeDefinition:
       return world_.change_definition(entry);
+    case proto::Record::kReserveRows:
+      world_.reserve_rows(record.reserve_rows());
+      break;
+    case proto::Record::kCreateRows:
+      return world_.create_rows(entry);
     case proto::Record::kCreateWorld:
       world_.create_world(record.create_world());
       break;

@@ -68,7 +68,7 @@ class Replay {
   DistrictChecker districts_{state_, margins_, tombstones_, messages_, keys_, grants_, recoveries_};
   HandoffChecker handoffs_{state_, fences_, messages_, obstacles_, grants_, districts_};
   SessionChecker sessions_{state_};
-  WorldLoader world_{state_, versions_, editor_, grants_};
+  WorldLoader world_{state_, versions_, editor_, grants_, districts_};
   ActionChecker actions_{state_, obstacles_};
   TransactionApplier transactions_{state_, editor_, loans_, messages_, keys_, actions_};
   EventRecorder events_{state_};

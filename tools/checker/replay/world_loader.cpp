@@ -83,13 +83,56 @@ void WorldLoader::change_definition(const proto::DumpEntry& entry) {
     if (object.holder() != 0) object.set_holder(allocate_id(object.holder()));
     for (std::uint64_t& link : *object.mutable_data()->mutable_links()) link = allocate_id(link);
   }
+  load_new_objects(entry, objects);
+}
+
+void WorldLoader::reserve_rows(const proto::ReserveRows& record) {
+  for (const std::string& row_key : record.row_keys()) {
+    const ObjectId id = make_object_id(state_.shard->id, {}, ++state_.shard->last_counter);
+    if (!reserved_ids_.emplace(row_key, id).second)
+      state_.report({no_duplicate}, "object {} is reserved for a known row", id);
+  }
+}
+
+void WorldLoader::create_rows(const proto::DumpEntry& entry) {
+  google::protobuf::RepeatedPtrField<proto::Object> objects;
+  for (const proto::CreateRows::Row& row : entry.record().create_rows().rows()) {
+    const int root_index = objects.size();
+    for (proto::Object object : row.objects()) {
+      if (objects.size() > root_index) {
+        object.set_id(
+            to_number(make_object_id(state_.shard->id, {}, ++state_.shard->last_counter)));
+        object.set_holder(objects.at(root_index + static_cast<int>(object.holder()) - 1).id());
+      } else if (std::exchange(reserved_ids_[row.row_key()], {}) != ObjectId{object.id()}) {
+        return state_.report({no_duplicate},
+                             "object {} has no reservation, or its row is created twice",
+                             object.id());
+      }
+      *objects.Add() = std::move(object);
+    }
+  }
+  load_new_objects(entry, objects);
+}
+
+void WorldLoader::load_new_objects(
+    const proto::DumpEntry& entry,
+    const google::protobuf::RepeatedPtrField<proto::Object>& objects) {
   versions_.begin_log_batch();
   editor_.load_initial_objects(objects);
   std::vector<ExpectedGrant> expected;
   for (const proto::Object& object : objects) {
+    if (object.holder() != 0) continue;
     const ObjectNumber number = state_.find_present_object(object.id());
     std::vector<ObjectNumber> members = state_.collect_group(number);
     if (state_.objects[number].session == SessionId{} || members.front() != number) continue;
+    const std::optional<ShardId> district = districts_.find_foreign_district(number);
+    if (district && entry.record().has_create_rows()) {
+      proto::Handoff::Group request;
+      request.set_destination_shard(to_number(*district));
+      districts_.seal_group({.members = std::move(members), .cause = GrantCause::dormancy}, request,
+                            0);
+      continue;
+    }
     expected.push_back(
         {std::move(members), grants_.find_partition_at(number), GrantCause::creation});
   }
