@@ -17,6 +17,9 @@ void add_staff_commands(CLI::App& app);
 void add_bench_commands(CLI::App& app);
 void add_level_command(CLI::App& app);
 void add_test_command(CLI::App& app);
+void add_import_command(CLI::App& app);
+void add_export_command(CLI::App& app);
+void add_profile_command(CLI::App& app);
 
 template <typename Arguments>
 struct Command {

@@ -108,17 +108,30 @@ void read_field_definitions(Section& section, proto::TypeDefinition& type) {
   });
 }
 
-void read_field_values(Section& section, const proto::TypeDefinition& type, StateSections& state) {
-  section.visit_table("fields", [&](Section& values) {
-    for (const Field& definition : type.fields()) {
-      if (values.find_node(definition.name()) == nullptr) continue;
-      const proto::Value value = read_value(values, definition.name(), definition.type());
-      if (value.SerializeAsString() == definition.default_value().SerializeAsString()) continue;
-      proto::Field& field = add_field(definition.visibility(), state);
-      field.set_name(definition.name());
-      *field.mutable_value() = value;
+void read_field_values(Section& section, const proto::TypeDefinition& type, StateSections& state,
+                       const ReferenceReader& read_reference) {
+  std::vector<std::optional<proto::Value>> values(type.fields_size());
+  section.visit_table("fields", [&](Section& table) {
+    for (int index = 0; index < type.fields_size(); ++index) {
+      const Field& definition = type.fields(index);
+      if (table.find_node(definition.name()) == nullptr) continue;
+      if (definition.type() == Field::TYPE_OBJECT && read_reference) {
+        values[index].emplace().set_object(read_reference(table, definition.name()));
+      } else {
+        values[index] = read_value(table, definition.name(), definition.type());
+      }
     }
   });
+  for (int index = 0; index < type.fields_size(); ++index) {
+    const Field& definition = type.fields(index);
+    std::optional<proto::Value>& value = values[index];
+    if (!value && definition.has_changed_default()) value = definition.changed_default();
+    if (!value || value->SerializeAsString() == definition.default_value().SerializeAsString())
+      continue;
+    proto::Field& field = add_field(definition.visibility(), state);
+    field.set_name(definition.name());
+    *field.mutable_value() = std::move(*value);
+  }
   const std::size_t byte_count = std::max({game::count_bytes(state.public_state.fields()),
                                            game::count_bytes(state.controller_state.fields()),
                                            game::count_bytes(state.server_state.fields())});

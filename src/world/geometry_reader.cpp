@@ -38,6 +38,14 @@ std::optional<Rectangle> read_rectangle(Section& section, std::string_view key) 
 
 }  // namespace
 
+GeometryReader::GeometryReader(const proto::WorldDefinition& definition,
+                               const proto::Content& content)
+    : bounds_(from_proto(definition.bounds())), terrain_(std::in_place, definition) {
+  if (!definition.levels().empty()) allow_negative_heights();
+  for (const proto::Content::Instance& instance : content.instances())
+    add_instance(instance.name(), instance.id());
+}
+
 void GeometryReader::read_bounds(Section& section, proto::WorldDefinition& definition) {
   bounds_ = read_rectangle(section, "bounds_m");
   if (bounds_) *definition.mutable_bounds() = to_proto(*bounds_);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "game/space/terrain.h"
+#include "protocol/content.pb.h"
 #include "world/section.h"
 
 namespace nimbara::world {
@@ -10,6 +11,10 @@ inline constexpr double max_coordinate_m = 500'000;
 
 class GeometryReader {
  public:
+  GeometryReader() = default;
+  // For positions in a world that exists.
+  GeometryReader(const proto::WorldDefinition& definition, const proto::Content& content);
+
   // Until `bounds_m` is read, every coordinate is in bounds.
   void read_bounds(Section& section, proto::WorldDefinition& definition);
   void add_instance(const std::string& name, std::uint32_t id);

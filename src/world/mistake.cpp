@@ -14,21 +14,6 @@ constexpr std::size_t max_listed_candidate_count = 24;
 constexpr std::size_t max_compared_candidate_count = 256;
 constexpr std::size_t max_compared_byte_count = 64;
 
-std::string format_mistakes(std::vector<Mistake> mistakes) {
-  std::ranges::sort(mistakes);
-  std::string text = fmt::format("the world files have {} mistake{}:", mistakes.size(),
-                                 mistakes.size() == 1 ? "" : "s");
-  if (mistakes.size() > max_listed_mistake_count) {
-    text += fmt::format(" the first {} follow", max_listed_mistake_count);
-    mistakes.resize(max_listed_mistake_count);
-  }
-  for (const auto& [file, line, cause] : mistakes) {
-    text += line == 0 ? fmt::format("\n{}: {}", file, cause)
-                      : fmt::format("\n{}:{}: {}", file, line, cause);
-  }
-  return text;
-}
-
 // Levenshtein distance that ignores the case of ASCII letters.
 std::size_t get_edit_distance(std::string_view first, std::string_view second) {
   std::vector<std::size_t> row(second.size() + 1);
@@ -48,8 +33,23 @@ std::size_t get_edit_distance(std::string_view first, std::string_view second) {
 
 }  // namespace
 
+std::string format_mistakes(std::string_view files, std::vector<Mistake> mistakes) {
+  std::ranges::sort(mistakes);
+  std::string text =
+      fmt::format("{} have {} mistake{}:", files, mistakes.size(), mistakes.size() == 1 ? "" : "s");
+  if (mistakes.size() > max_listed_mistake_count) {
+    text += fmt::format(" the first {} follow", max_listed_mistake_count);
+    mistakes.resize(max_listed_mistake_count);
+  }
+  for (const auto& [file, line, cause] : mistakes) {
+    text += line == 0 ? fmt::format("\n{}: {}", file, cause)
+                      : fmt::format("\n{}:{}: {}", file, line, cause);
+  }
+  return text;
+}
+
 InvalidWorld::InvalidWorld(std::vector<Mistake> mistakes)
-    : std::runtime_error(format_mistakes(std::move(mistakes))) {}
+    : std::runtime_error(format_mistakes("the world files", std::move(mistakes))) {}
 
 std::string suggest_name(std::string_view name, const std::vector<std::string>& candidates) {
   if (candidates.empty()) return "; none is defined";

@@ -15,7 +15,10 @@ struct Mistake {
   auto operator<=>(const Mistake&) const = default;
 };
 
-// what() has one line "FILE:LINE: CAUSE" per mistake, ordered by file and line.
+// Returns a heading that starts with `files`, and one line "FILE:LINE: CAUSE" per mistake, ordered
+// by file and line.
+[[nodiscard]] std::string format_mistakes(std::string_view files, std::vector<Mistake> mistakes);
+
 class InvalidWorld : public std::runtime_error {
  public:
   explicit InvalidWorld(std::vector<Mistake> mistakes);

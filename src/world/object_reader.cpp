@@ -74,8 +74,10 @@ void read_movement_limits(Section& section, proto::TypeDefinition& type) {
 
 }  // namespace
 
-ObjectReader::ObjectReader(const GeometryReader& geometry)
-    : geometry_(geometry), type_names_(list_kind_names()) {
+ObjectReader::ObjectReader(const GeometryReader& geometry, ReferenceReader read_reference)
+    : geometry_(geometry),
+      read_reference_(std::move(read_reference)),
+      type_names_(list_kind_names()) {
   for (int kind = first_placed_kind; kind <= proto::Kind_MAX; ++kind) {
     proto::TypeDefinition& type = types_.emplace_back();
     type.set_kind(game::to_kind(kind));
@@ -118,9 +120,13 @@ proto::TypeDefinition ObjectReader::read_type(TypeSections& sections) {
   // The definition then does not depend on which file has a field or an index.
   std::ranges::sort(*type.mutable_fields(), {}, &proto::FieldDefinition::name);
   std::ranges::sort(*type.mutable_indexes(), {}, &proto::IndexDefinition::name);
+  add_type(type);
+  return type;
+}
+
+void ObjectReader::add_type(const proto::TypeDefinition& type) {
   type_names_.push_back(type.name());
   types_.push_back(type);
-  return type;
 }
 
 Placement ObjectReader::read_placement(Section& section) {
@@ -134,17 +140,25 @@ Placement ObjectReader::read_placement(Section& section) {
     section.accept_unknown_keys();
     return {};
   }
-  Placement placement{.digest = compute_digest(section)};
+  Placement placement = read_root(section, *type);
+  placement.digest = compute_digest(section);
+  return placement;
+}
+
+Placement ObjectReader::read_root(Section& section, const proto::TypeDefinition& type) {
+  const proto::Kind kind = type.kind();
+  const bool is_character = kind == proto::KIND_PLAYER_CHARACTER;
+  Placement placement;
   proto::Object& root = placement.objects.emplace_back(game::make_root(kind, ObjectId{1}, {}));
-  if (!game::has_position(kind)) {
+  if (!game::has_position(kind) || (is_character && section.find_node("position_m") == nullptr)) {
     root.clear_pose();
     root.clear_layers();
   } else {
-    const bool can_move = game::is_npc(kind) || kind == proto::KIND_PLAYER_VEHICLE;
+    const bool can_move = is_character || game::is_npc(kind) || kind == proto::KIND_PLAYER_VEHICLE;
     *root.mutable_pose() =
         can_move ? geometry_.read_outdoor_pose(section) : geometry_.read_pose(section);
   }
-  read_state(section, *type, root);
+  read_state(section, type, root);
   read_unique_key(section, *root.mutable_data());
   if (!game::is_npc(kind) && kind != proto::KIND_DOOR) {
     read_items(section, ObjectId{1}, /*depth=*/1, placement);
@@ -232,8 +246,9 @@ void ObjectReader::read_state(Section& section, const proto::TypeDefinition& typ
                               proto::Object& object) {
   StateSections state{.public_state = type.public_state()};
   state.public_state.set_type_name(type.name());
+  state.server_state.set_type_revision(type.revision());
   read_properties(section, type.kind(), state.public_state);
-  read_field_values(section, type, state);
+  read_field_values(section, type, state, read_reference_);
   if (game::is_npc(type.kind())) {
     section.visit_table("route", [&](Section& route) {
       read_route(route, object, *state.server_state.mutable_route());
@@ -266,36 +281,45 @@ void ObjectReader::read_items(Section& section, ObjectId holder, std::size_t dep
                               Placement& placement) {
   std::size_t held_count = 0;
   section.visit_array("items", [&](Section& entry) {
-    const proto::TypeDefinition* type = find_type(entry);
-    if (type == nullptr) return;
-    if (type->kind() != proto::KIND_ITEM || depth > max_holder_depth) {
-      entry.report("type",
-                   fmt::format("expected a type of kind \"item\", inside at most {} holders",
-                               max_holder_depth));
-      return entry.accept_unknown_keys();
-    }
-    const ObjectId id{placement.objects.size() + 1};
-    proto::Object item = game::make_item(id, holder, /*price=*/0);
-    read_state(entry, *type, item);
-    read_unique_key(entry, *item.mutable_data());
-    const std::int64_t stack_size = std::max<std::int64_t>(1, type->max_stack_size());
-    // A quantity above the stack size makes several stacks, which can't share a key or contents.
-    const bool is_divisible = item.data().unique_key().empty() && item.data().balance() == 0 &&
-                              !entry.get_table().contains("items");
-    const auto stack_limit = static_cast<std::int64_t>(is_divisible ? max_held_object_count : 1);
-    std::int64_t quantity =
-        entry.read_integer("quantity", {1, stack_size * stack_limit}).value_or(1);
-    for (; quantity > 0 && held_count++ < max_held_object_count; quantity -= stack_size) {
-      item.set_id(placement.objects.size() + 1);
-      item.mutable_data()->set_quantity(std::min(quantity, stack_size));
-      placement.objects.push_back(item);
-    }
-    read_items(entry, id, depth + 1, placement);
+    if (held_count > max_held_object_count) return entry.accept_unknown_keys();
+    held_count += read_item(entry, holder, depth, placement);
   });
   if (held_count > max_held_object_count) {
     section.report("items",
                    fmt::format("an object holds at most {} stacks", max_held_object_count));
   }
+}
+
+std::size_t ObjectReader::read_item(Section& section, ObjectId holder, std::size_t depth,
+                                    Placement& placement) {
+  const proto::TypeDefinition* type = find_type(section);
+  if (type == nullptr) return 0;
+  if (type->kind() != proto::KIND_ITEM || depth > max_holder_depth) {
+    section.report("type",
+                   fmt::format("expected a type of kind \"item\", inside at most {} holders",
+                               max_holder_depth));
+    section.accept_unknown_keys();
+    return 0;
+  }
+  const ObjectId id{placement.objects.size() + 1};
+  proto::Object item = game::make_item(id, holder, /*price=*/0);
+  read_state(section, *type, item);
+  read_unique_key(section, *item.mutable_data());
+  const std::int64_t stack_size = std::max<std::int64_t>(1, type->max_stack_size());
+  // A quantity above the stack size makes several stacks, which can't share a key or contents.
+  const bool is_divisible = item.data().unique_key().empty() && item.data().balance() == 0 &&
+                            !section.get_table().contains("items");
+  const auto stack_limit = static_cast<std::int64_t>(is_divisible ? max_held_object_count : 1);
+  std::int64_t quantity =
+      section.read_integer("quantity", {1, stack_size * stack_limit}).value_or(1);
+  std::size_t stack_count = 0;
+  for (; quantity > 0; quantity -= stack_size, ++stack_count) {
+    item.set_id(placement.objects.size() + 1);
+    item.mutable_data()->set_quantity(std::min(quantity, stack_size));
+    placement.objects.push_back(item);
+  }
+  read_items(section, id, depth + 1, placement);
+  return stack_count;
 }
 
 }  // namespace nimbara::world

@@ -12,6 +12,7 @@ class SimulatedAdministrator final : public Process {
   SimulatedAdministrator(Environment& environment,
                          const std::vector<std::vector<std::string>>& shard_addresses) {
     for (const auto& addresses : shard_addresses) links_.emplace_back(environment, addresses);
+    statuses_.resize(links_.size());
   }
 
   // Call these two through SimulatedHost::post. A request to a shard without a leader is lost.
@@ -23,6 +24,11 @@ class SimulatedAdministrator final : public Process {
     proto::ToReplica request;
     request.mutable_status_request();
     for (LogLink& link : links_) link.send(request);
+  }
+  // Returns the latest message of any leader, once.
+  [[nodiscard]] std::optional<proto::FromReplica> take_reply() { return std::exchange(reply_, {}); }
+  [[nodiscard]] bool take_leader_change(ShardId shard) {
+    return links_[to_number(shard)].take_leader_change();
   }
   // By shard: the answers since request_statuses.
   [[nodiscard]] const std::vector<std::optional<proto::Status>>& get_statuses() const {
@@ -39,6 +45,7 @@ class SimulatedAdministrator final : public Process {
       if (!links_[shard].owns_connection(connection)) continue;
       const auto reply = links_[shard].handle_message(connection, bytes);
       if (reply && reply->has_status()) statuses_[shard] = reply->status();
+      if (reply) reply_ = reply;
     }
   }
   void handle_disconnect(ConnectionId connection) override {
@@ -55,6 +62,7 @@ class SimulatedAdministrator final : public Process {
  private:
   std::deque<LogLink> links_;
   std::vector<std::optional<proto::Status>> statuses_;
+  std::optional<proto::FromReplica> reply_;
 };
 
 }  // namespace nimbara

@@ -11,6 +11,7 @@ local function claim_number(line)
 end
 
 nimbara.on_create("character", function(player)
+  if player.fields.phone_number ~= 0 then return end -- It was imported.
   claim_number(nimbara.create_object("phone_line", {fields = {owner = player}}))
 end)
 

@@ -11,6 +11,7 @@
 #include "authority/apply/outbox_writer.h"
 #include "authority/apply/reconciliation_applier.h"
 #include "authority/apply/recovery_applier.h"
+#include "authority/apply/row_applier.h"
 #include "authority/apply/world_installer.h"
 #include "authority/state/log_lineage.h"
 #include "core/limits.h"
@@ -89,7 +90,7 @@ AuthoritySnapshot Authority::take_snapshot(std::vector<Object> buffer) const {
       .metadata = state_.metadata,
       .objects = std::move(buffer),
       .dormant_groups = state_.store.get_dormant_table().get_packed_groups(),
-      .pages = {state_.store.get_dormant_table().get_records(), state_.indexes}};
+      .pages = {state_.store.get_dormant_table().get_records(), state_.indexes, state_.rows}};
   snapshot.messages.reserve(state_.store.get_messages().size());
   // Loading appends each message to its target's queue, so this order restores the queues.
   const MessageTable& table = state_.store.get_message_table();
@@ -142,6 +143,12 @@ void Authority::dispatch(const proto::Record& record, ApplyResult& result) {
                          state_.metadata.asset_chunks);
     case proto::Record::kFillIndexes:
       return WorldInstaller(state_, result).fill_indexes(record.fill_indexes());
+    case proto::Record::kReserveRows:
+      return RowApplier(state_, result).reserve_rows(record.reserve_rows());
+    case proto::Record::kCreateRows:
+      return RowApplier(state_, result).create_rows(record.create_rows());
+    case proto::Record::kMergeWorldFields:
+      return state_.metadata.world_fields.merge_fields(record.merge_world_fields());
     case proto::Record::kReadBarrier:
       return;
     case proto::Record::kMoveCursor:

@@ -41,7 +41,8 @@ void check_immutable_fields(const proto::WorldDefinition& current,
 }
 
 // Returns the new objects with the ids that follow `last_counter`.
-proto::CreateWorld allocate_ids(const proto::ChangeDefinition& change, std::uint32_t last_counter) {
+google::protobuf::RepeatedPtrField<proto::Object> allocate_ids(
+    const proto::ChangeDefinition& change, std::uint32_t last_counter) {
   const auto object_count = static_cast<std::uint32_t>(change.new_objects_size());
   if (object_count > max_object_counter - last_counter) {
     throw_rejection(proto::VERDICT_LIMIT_EXCEEDED, "{} new objects exceed the log's {} ids",
@@ -55,15 +56,13 @@ proto::CreateWorld allocate_ids(const proto::ChangeDefinition& change, std::uint
     return to_number(make_object_id(ShardId{change.definition().shard()}, {},
                                     last_counter + static_cast<std::uint32_t>(number)));
   };
-  proto::CreateWorld world;
-  *world.mutable_definition() = change.definition();
-  *world.mutable_objects() = change.new_objects();
-  for (proto::Object& object : *world.mutable_objects()) {
+  google::protobuf::RepeatedPtrField<proto::Object> objects = change.new_objects();
+  for (proto::Object& object : objects) {
     object.set_id(translate_id(object.id()));
     if (object.holder() != 0) object.set_holder(translate_id(object.holder()));
     for (std::uint64_t& link : *object.mutable_data()->mutable_links()) link = translate_id(link);
   }
-  return world;
+  return objects;
 }
 
 }  // namespace
@@ -98,28 +97,47 @@ void WorldInstaller::create_world(const proto::CreateWorld& world) {
 void WorldInstaller::change_definition(const proto::ChangeDefinition& change) {
   check_version(*metadata_.definition, change);
   check_immutable_fields(*metadata_.definition, change.definition());
-  const ObjectStore new_objects = load_initial_world(allocate_ids(change, metadata_.last_counter));
-  for (const Object& object : new_objects.get_elements()) {
-    if (keys_.is_taken(object.data->unique_key())) {
-      throw_rejection(proto::VERDICT_KEY_TAKEN, "key '{}' is taken", object.data->unique_key());
-    }
-  }
+  check_definition(change.definition());
+  const ObjectStore new_objects = check_new_objects(allocate_ids(change, metadata_.last_counter));
 
   metadata_.asset_chunks = select_chunks(change.definition(), metadata_.asset_chunks);
   metadata_.definition = std::make_shared<const proto::WorldDefinition>(change.definition());
   state_.indexes.install_definition(change.definition());
   metadata_.last_counter += change.new_objects_size();
   result_.has_definition_changed = true;
+  insert_new_objects(new_objects);
+  for (const Object& object : new_objects.get_elements()) grant_new_object(object);
+}
+
+ObjectStore WorldInstaller::check_new_objects(
+    google::protobuf::RepeatedPtrField<proto::Object> objects) const {
+  // Only these parts of the definition decide whether the objects are valid.
+  proto::CreateWorld world;
+  world.mutable_definition()->set_shard(metadata_.definition->shard());
+  world.mutable_definition()->set_tick_hz(metadata_.definition->tick_hz());
+  *world.mutable_definition()->mutable_districts() = metadata_.definition->districts();
+  *world.mutable_objects() = std::move(objects);
+  ObjectStore new_objects = load_initial_world(world);
+  for (const Object& object : new_objects.get_elements()) {
+    if (keys_.is_taken(object.data->unique_key())) {
+      throw_rejection(proto::VERDICT_KEY_TAKEN, "key '{}' is taken", object.data->unique_key());
+    }
+  }
+  return new_objects;
+}
+
+void WorldInstaller::insert_new_objects(const ObjectStore& new_objects) {
   for (const Object& object : new_objects.get_elements()) {
     state_.insert_object(object);
     result_.changes.push_back({.id = object.id});
   }
-  for (const Object& object : new_objects.get_elements()) {
-    if (store_.get(object.id).session != genesis_session) continue;
-    // Without a partition, the genesis session's next takeover distributes the group.
-    if (!GrantAssigner(state_, result_).grant_at_home(object))
-      GrantAssigner(state_, result_).list_genesis_session();
-  }
+}
+
+void WorldInstaller::grant_new_object(const Object& object) {
+  if (store_.get(object.id).session != genesis_session) return;
+  // Without a partition, the genesis session's next takeover distributes the group.
+  if (!GrantAssigner(state_, result_).grant_at_home(object))
+    GrantAssigner(state_, result_).list_genesis_session();
 }
 
 void WorldInstaller::fill_indexes(const proto::FillIndexes& fill) {

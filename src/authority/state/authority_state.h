@@ -9,10 +9,12 @@
 
 #include "assets/asset.h"
 #include "authority/state/key_index.h"
+#include "authority/state/row_table.h"
 #include "authority/state/transfer_state.h"
 #include "index/index_set.h"
 #include "objects/object_store.h"
 #include "protocol/codec/step_history.h"
+#include "protocol/codec/world_field_map.h"
 #include "protocol/record.pb.h"
 
 namespace nimbara {
@@ -40,6 +42,7 @@ struct ShardMetadata {
   std::map<LogIndex, std::int64_t> leader_starts;  // Wall times; see proto::LeaderStart.
   proto::LogLineage lineage;
   TransferState transfers;
+  WorldFieldMap world_fields;
   SharedIdMap<std::uint64_t> player_slots;  // The ticket of each; see proto::PlayerSlot.
   std::vector<ObjectId> recovery_accounts;  // Oldest first; see proto::RecoverMessages.
   StepHistory steps;                        // From rules version 3.
@@ -49,8 +52,9 @@ struct ShardMetadata {
 struct PagedState {
   RecordTable records;
   IndexSet indexes;
+  RowTable rows;
 
-  // Visits messages of bounded size, whose concatenation has record_pages and index_parts.
+  // Visits messages of bounded size, whose concatenation has the pages of all three.
   void visit_parts(const std::function<void(proto::ShardState)>& visitor) const;
 };
 
@@ -83,6 +87,7 @@ struct AuthorityState {
   ObjectStore store;
   KeyIndex keys;
   IndexSet indexes;
+  RowTable rows;
 
   [[nodiscard]] const proto::Session* find_open_session(SessionId id) const;
   [[nodiscard]] ObjectLocation locate_object(ObjectId id) const;

@@ -70,6 +70,10 @@ void PagedState::visit_parts(const std::function<void(proto::ShardState)>& visit
     part.add_record_pages(page.encode_page());
     if (part.record_pages_size() == max_part_page_count) visitor(std::exchange(part, {}));
   });
+  rows.get_pages().visit_pages([&](const MapPage& page) {
+    part.add_row_pages(page.encode_page());
+    if (part.row_pages_size() == max_part_page_count) visitor(std::exchange(part, {}));
+  });
   visitor(std::exchange(part, {}));
   indexes.visit_parts([&](proto::IndexPart index_part) {
     *part.add_index_parts() = std::move(index_part);
@@ -107,6 +111,8 @@ proto::ShardState AuthoritySnapshot::to_packed_proto() const {
   }
   if (metadata.lineage.leader_term() != 0) *state.mutable_lineage() = metadata.lineage;
   store_transfer_state(metadata.transfers, state);
+  if (!metadata.world_fields.is_empty())
+    *state.mutable_world_fields() = metadata.world_fields.to_proto();
   for (const ObjectId character : metadata.player_slots.collect_sorted_ids()) {
     proto::PlayerSlot& slot = *state.add_player_slots();
     slot.set_character(to_number(character));
@@ -145,6 +151,7 @@ AuthorityState load_authority_state(const proto::ShardState& state) {
     metadata.leader_starts[LogIndex{start.index()}] = start.wall_time_us();
   }
   metadata.lineage = state.lineage();
+  metadata.world_fields.merge_fields(state.world_fields());
   if (state.world_time_us() < -max_world_time_us || state.world_time_us() > max_world_time_us) {
     throw std::runtime_error(
         fmt::format("the shard state has world_time_us {}; expected a magnitude of at most {}",
@@ -191,6 +198,7 @@ AuthorityState load_authority_state(const proto::ShardState& state) {
     metadata.has_packed_origin = !state.dormant_groups().empty();
     loaded.indexes.install_definition(state.definition());
     loaded.indexes.load_parts(state.index_parts());
+    for (const std::string& page : state.row_pages()) loaded.rows.get_pages().append_page(page);
   } catch (const Rejection& rejection) {
     throw std::runtime_error(fmt::format("the shard state at index {} is inconsistent: {}",
                                          state.index(), rejection.detail));

@@ -2,12 +2,19 @@
 
 #include <fmt/core.h>
 
+#include "authority/state/row_request.h"
+
 namespace nimbara::shard {
 namespace {
 
+bool is_import(const proto::Record& record) {
+  return record.has_reserve_rows() || record.has_create_rows();
+}
+
 bool is_administrative(const proto::Record& record) {
   return record.has_change_definition() || record.has_move_cursor() ||
-         record.has_revoke_credential() || record.has_claim_key() || record.has_store_chunk();
+         record.has_revoke_credential() || record.has_claim_key() || record.has_store_chunk() ||
+         is_import(record);
 }
 
 std::string serialize_without_times(proto::Record record) {
@@ -20,16 +27,30 @@ std::string serialize_without_times(proto::Record record) {
 
 }  // namespace
 
-void Administration::handle_proposal(ConnectionId connection, const proto::Proposal& proposal) {
+void Administration::handle_proposal(ConnectionId connection, const proto::Proposal& proposal,
+                                     bool is_state_full) {
   const Peer* peer = peers_.find_peer(connection);
   if (peer == nullptr) return;
   PendingProposal pending{connection, proposal.request()};
   if (const std::string error = find_proposal_error(proposal.record(), *peer); !error.empty()) {
     return send_reply(pending, proto::VERDICT_INVALID_OPERATION, error);
   }
+  if (is_state_full && is_import(proposal.record())) {
+    return send_reply(pending, proto::VERDICT_LIMIT_EXCEEDED,
+                      "the shard has reached the limit of its state's size");
+  }
   pending.record = serialize_without_times(proposal.record());
   pending_proposals_.push_back(std::move(pending));
   proposer_.propose(proposal.record());
+}
+
+void Administration::handle_row_request(ConnectionId connection, const std::string& bytes) {
+  proto::RowRequest request;
+  if (!request.ParseFromString(bytes))
+    return peers_.refuse(connection, "row_request is not a valid RowRequest");
+  proto::FromReplica message;
+  message.set_row_reply(answer_row_request(authority_.get_state(), request).SerializeAsString());
+  peers_.send(connection, message);
 }
 
 void Administration::handle_drain_request(ConnectionId connection, const proto::DrainNode& request,

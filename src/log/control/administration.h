@@ -16,7 +16,10 @@ class Administration {
                  SessionTable& sessions)
       : authority_(authority), peers_(peers), proposer_(proposer), sessions_(sessions) {}
 
-  void handle_proposal(ConnectionId connection, const proto::Proposal& proposal);
+  void handle_proposal(ConnectionId connection, const proto::Proposal& proposal,
+                       bool is_state_full);
+  // `bytes` is a ToReplica.row_request.
+  void handle_row_request(ConnectionId connection, const std::string& bytes);
   // Refuses unless a node of another name is live and is not draining.
   void handle_drain_request(ConnectionId connection, const proto::DrainNode& request,
                             const coordinator::Coordinator& coordinator);

@@ -18,6 +18,7 @@ GrowthMonitor::GrowthMonitor(const Authority& authority, SessionTable& sessions,
     : store_(authority.get_store()),
       tally_(authority.get_tally()),
       indexes_(authority.get_state().indexes),
+      rows_(authority.get_state().rows),
       transfers_(authority.get_metadata().transfers),
       sessions_(sessions),
       relay_(relay),
@@ -92,7 +93,8 @@ std::size_t GrowthMonitor::get_backlog_byte_count() const {
 
 std::size_t GrowthMonitor::get_state_byte_count() const {
   return tally_.get_byte_count() + store_.get_dormant_table().get_byte_count() +
-         indexes_.get_byte_count() + total_sealed_byte_count_ + get_backlog_byte_count();
+         indexes_.get_byte_count() + rows_.get_pages().get_byte_count() + total_sealed_byte_count_ +
+         get_backlog_byte_count();
 }
 
 proto::GrowthRestrictions GrowthMonitor::make_message_restrictions() const {

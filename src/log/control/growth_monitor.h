@@ -19,6 +19,9 @@ class GrowthMonitor {
   [[nodiscard]] Instant poll(Instant now);
   // Returns whether this or another shard has reached twice max_state_byte_count.
   [[nodiscard]] bool is_city_full() const { return is_city_full_; }
+  [[nodiscard]] bool is_state_full() const {
+    return get_state_byte_count() >= limits_.max_state_byte_count;
+  }
   void describe_growth(proto::Status& status) const;
 
  private:
@@ -31,6 +34,7 @@ class GrowthMonitor {
   const ObjectStore& store_;
   const ObjectTally& tally_;
   const IndexSet& indexes_;
+  const RowTable& rows_;
   const TransferState& transfers_;
   const MessageUsage& pending_usage_ = store_.get_message_table().get_usage();
   SessionTable& sessions_;

@@ -88,7 +88,12 @@ void LeaderService::handle_stage_report(const Request& request) {
 }
 
 void LeaderService::handle_proposal(const Request& request) {
-  administration_.handle_proposal(request.connection, request.message.proposal());
+  administration_.handle_proposal(request.connection, request.message.proposal(),
+                                  growth_.is_state_full());
+}
+
+void LeaderService::handle_row_request(const Request& request) {
+  administration_.handle_row_request(request.connection, request.message.row_request());
 }
 
 // From a node, the message acknowledges an administrator's request.

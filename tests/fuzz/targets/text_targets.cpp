@@ -1,8 +1,9 @@
-// Player tokens and scenario files.
+// Player tokens, scenario files and import files.
 #include <fstream>
 #include <jwt/jwt.hpp>
 
 #include "auth/token.h"
+#include "operations/import/row_reader.h"
 #include "tests/fuzz/targets/support.h"
 #include "tools/scenario/parser.h"
 
@@ -57,6 +58,40 @@ std::vector<Input> make_scenario_seeds() {
   return seeds;
 }
 
+// Each step is a line.
+bool read_import_file(const std::string& name, const Input& input) {
+  static const proto::WorldDefinition definition = world::parse_world({{"world.toml", R"(
+    bounds_m = [0, 0, 100, 100]
+    spawn_points = [{ position_m = [1, 1] }]
+    types.bag = { kind = "item", fields = { owner = { type = "object" }, tags = { type = "table" } } }
+  )"}}).make_initial_definition();
+  std::stringstream stream;
+  for (const Step& step : input) stream << step.payload << '\n';
+  try {
+    data_import::RowReader reader(definition, /*runs_on_create=*/false);
+    reader.read_file(name, stream);
+    return !std::move(reader).take_rows().rows.empty();
+  } catch (const data_import::InvalidImport&) {
+    return false;
+  }
+}
+
+bool run_import_csv(const Input& input) { return read_import_file("rows.csv", input); }
+
+bool run_import_json(const Input& input) { return read_import_file("rows.jsonl", input); }
+
+std::vector<Input> make_import_csv_seeds() {
+  return {{{0, "type,id,account,holder,balance,x_m,y_m,fields.owner,fields.tags"},
+           {0, "character,1,ada,,5,2.5,3,,"},
+           {0, R"(bag,2,,1,,,,1,"[""a""]")"},
+           {0, "bag,,,bag:2,,,,,"}}};
+}
+
+std::vector<Input> make_import_json_seeds() {
+  return {{{0, R"({"type":"character","account":"ada","items":[{"type":"bag","quantity":2}]})"},
+           {0, R"({"type":"bag","holder":"ada","fields":{"owner":"ada","tags":{"a":[1.5]}}})"}}};
+}
+
 }  // namespace
 
 std::string encode_base64_url(std::string_view bytes) {
@@ -67,7 +102,9 @@ std::string encode_base64_url(std::string_view bytes) {
 
 std::vector<Target> list_text_targets() {
   return {{"token", nullptr, run_token, make_token_seeds},
-          {"scenario", nullptr, run_scenario, make_scenario_seeds}};
+          {"scenario", nullptr, run_scenario, make_scenario_seeds},
+          {"import_csv", nullptr, run_import_csv, make_import_csv_seeds},
+          {"import_json", nullptr, run_import_json, make_import_json_seeds}};
 }
 
 }  // namespace nimbara::fuzz

@@ -286,6 +286,11 @@ void name_split_or_merge(Entry& previous, Entry& next) {
   }
 }
 
+const char* name_creation_cause(const proto::Record& record) {
+  if (record.has_create_rows()) return "import";
+  return record.has_claim_key() ? "registration" : "placement";
+}
+
 }  // namespace
 
 void visit_log_creations(const proto::Record& record, const ApplyResult& result,
@@ -295,7 +300,7 @@ void visit_log_creations(const proto::Record& record, const ApplyResult& result,
     if (object.holder() == 0 && object.data().balance() == 0) return;
     Entry entry = describe_creation(holders, object);
     entry.ordinal = --ordinal;
-    entry.action = record.has_claim_key() ? "registration" : "placement";
+    entry.action = name_creation_cause(record);
     entry.is_created_by_log = true;
     visit(std::move(entry));
   };
@@ -305,6 +310,18 @@ void visit_log_creations(const proto::Record& record, const ApplyResult& result,
     const std::vector<Object> objects = unpack_group(group);
     for (const Object& object : objects) members.put(object);
     for (const Object& object : objects) visit_object(members, to_proto(object));
+  }
+  // The store lacks the rows that were sealed for another district. The changes have their ids.
+  for (auto change = result.changes.begin(); const auto& row : record.create_rows().rows()) {
+    const auto root_change = change;
+    ObjectStore members;
+    for (proto::Object object : row.objects()) {
+      object.set_id(to_number((change++)->id));
+      if (object.holder() != 0)
+        object.set_holder(to_number(root_change[static_cast<int>(object.holder()) - 1].id));
+      members.put(from_proto(object));
+      visit_object(members, object);
+    }
   }
   if (!record.has_claim_key() && !record.has_change_definition()) return;
   for (const ApplyResult::Change& change : result.changes) {

@@ -285,6 +285,9 @@ void Indexer::write_keys(const proto::Record& record, const Authority& authority
   for (const proto::Object& object : record.change_definition().new_objects()) {
     add_key(object.data().unique_key());
   }
+  for (const proto::CreateRows::Row& row : record.create_rows().rows()) {
+    for (const proto::Object& object : row.objects()) add_key(object.data().unique_key());
+  }
   add_key(record.claim_key().key());
   for (const proto::Transaction& transaction : record.session_record().batch().transactions()) {
     for (const proto::Operation& operation : transaction.operations()) {

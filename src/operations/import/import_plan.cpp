@@ -1,0 +1,185 @@
+#include "operations/import/import_plan.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "protocol/codec/accounts.h"
+#include "protocol/data_import.pb.h"
+
+namespace nimbara::data_import {
+namespace {
+
+// A request of this size takes the leader about 2 ms.
+constexpr std::size_t max_request_key_count = 1'024;
+
+class Planner {
+ public:
+  Planner(const RowSet& set, bool extends_accounts, const RequestSender& send_request)
+      : set_(set), extends_accounts_(extends_accounts), send_request_(send_request) {}
+
+  ImportPlan make_plan() && {
+    // The keys are read before the rows. A row that another import creates in between then counts
+    // as created, and not as a conflict with its own key.
+    const AccountMap accounts = fetch_accounts();
+    const proto::RowReply keys =
+        fetch_states(set_.unique_keys,
+                     [](const RowName& key, auto& request) { request.add_unique_keys(key.name); });
+    fetch_rows();
+    check_item_rows();
+    fetch_references();
+    for (int index = 0; index < keys.key_owners_size(); ++index) {
+      const RowName& key = set_.unique_keys[index];
+      if (keys.key_owners(index) != 0 && is_new(key.row_index)) {
+        report_row(key.row_index, fmt::format("unique_key: object {} has the key \"{}\"",
+                                              keys.key_owners(index), key.name));
+      }
+    }
+    for (const auto& [name, account] : accounts) number_characters(name, account);
+    if (!mistakes_.empty()) throw InvalidImport(std::move(mistakes_));
+    return std::move(plan_);
+  }
+
+ private:
+  struct Account {
+    std::vector<std::size_t> row_indexes;
+    std::vector<ObjectId> existing_characters;  // By number.
+  };
+  using AccountMap = std::map<std::string_view, Account>;
+
+  // Returns the concatenated replies. `add_key` adds the key of an element to a RowRequest.
+  template <typename Elements, typename KeyWriter>
+  proto::RowReply fetch_states(const Elements& elements, const KeyWriter& add_key) {
+    proto::RowReply states;
+    for (std::size_t index = 0; index < elements.size();) {
+      proto::RowRequest request;
+      request.set_request(++request_number_);
+      const std::size_t end_index = std::min(elements.size(), index + max_request_key_count);
+      for (; index < end_index; ++index) add_key(elements[index], request);
+      proto::ToReplica message;
+      message.set_row_request(request.SerializeAsString());
+      if (!states.MergeFromString(send_request_(std::move(message)).row_reply()) ||
+          states.request() != request_number_) {
+        throw std::runtime_error(
+            fmt::format("the log has answered request {} with another reply", request_number_));
+      }
+    }
+    return states;
+  }
+
+  AccountMap fetch_accounts() {
+    AccountMap accounts;
+    for (const RowName& account : set_.accounts)
+      accounts[account.name].row_indexes.push_back(account.row_index);
+    std::vector<AccountMap::value_type*> incomplete;
+    for (auto& entry : accounts) incomplete.push_back(&entry);
+    for (std::uint32_t number = 1; !incomplete.empty(); ++number) {
+      const proto::RowReply reply = fetch_states(incomplete, [&](const auto* entry, auto& request) {
+        request.add_unique_keys(make_account_key(entry->first, number));
+      });
+      for (int index = 0; auto* entry : std::exchange(incomplete, {})) {
+        const ObjectId character{reply.key_owners(index++)};
+        if (character == ObjectId{}) continue;
+        entry->second.existing_characters.push_back(character);
+        incomplete.push_back(entry);
+      }
+    }
+    return accounts;
+  }
+
+  void fetch_rows() {
+    rows_ = fetch_states(set_.rows,
+                         [](const Row& row, auto& request) { request.add_row_keys(row.row_key); });
+    for (const std::uint64_t id : rows_.ids()) {
+      const std::size_t index = plan_.row_ids.size();
+      plan_.row_ids.push_back(ObjectId{id});
+      if (is_new(index)) plan_.new_row_indexes.push_back(index);
+      if (id == 0) plan_.unreserved_row_indexes.push_back(index);
+    }
+  }
+
+  // Otherwise the new items of an existing row would be dropped without notice.
+  void check_item_rows() {
+    std::vector<std::size_t> indexes;
+    for (std::size_t index = 0; index < set_.rows.size(); ++index) {
+      if (!is_new(index) && !set_.rows[index].items_key.empty()) indexes.push_back(index);
+    }
+    const proto::RowReply reply = fetch_states(indexes, [&](std::size_t index, auto& request) {
+      request.add_row_keys(set_.rows[index].items_key);
+    });
+    for (int index = 0; index < reply.is_created_size(); ++index) {
+      if (reply.is_created(index)) continue;
+      report_row(indexes[index],
+                 "an earlier import has created this row with other item rows, and an import adds "
+                 "no items to an existing object");
+    }
+  }
+
+  void fetch_references() {
+    if (set_.references.empty() || plan_.new_row_indexes.empty()) return;
+    const proto::RowReply reply = fetch_states(
+        set_.references,
+        [](const Reference& reference, auto& request) { request.add_row_keys(reference.row_key); });
+    HashMap<std::string, const Reference*> missing;
+    for (int index = 0; index < reply.ids_size(); ++index) {
+      plan_.reference_ids.push_back(ObjectId{reply.ids(index)});
+      if (!reply.is_created(index))
+        missing[set_.references[index].row_key] = &set_.references[index];
+    }
+    for (const std::size_t index : plan_.new_row_indexes) missing.erase(set_.rows[index].row_key);
+    for (const auto& [row_key, reference] : missing) {
+      mistakes_.push_back(set_.make_mistake(
+          reference->origin, fmt::format("neither the files nor an earlier import have the {}",
+                                         reference->description)));
+    }
+  }
+
+  void number_characters(std::string_view name, const Account& account) {
+    std::vector<ObjectId> characters = account.existing_characters;
+    const bool is_foreign =
+        !characters.empty() && std::ranges::none_of(account.row_indexes, [&](std::size_t index) {
+          return plan_.row_ids[index] == characters.front();
+        });
+    for (const std::size_t index : account.row_indexes) {
+      if (!is_new(index)) continue;
+      if (is_foreign && !extends_accounts_) {
+        return report_row(
+            index,
+            fmt::format("account: \"{}\" has the character {} already; --extend-accounts adds "
+                        "this one to it",
+                        name, to_number(characters.front())));
+      }
+      if (characters.size() == max_character_number)
+        return report_row(index, fmt::format("account: \"{}\" exceeds {} characters", name,
+                                             max_character_number));
+      plan_.characters[index] = {make_account_key(name, characters.size() + 1),
+                                 characters.empty() ? ObjectId{} : characters.front()};
+      characters.push_back(plan_.row_ids[index]);
+    }
+  }
+
+  [[nodiscard]] bool is_new(std::size_t row_index) const {
+    return !rows_.is_created(static_cast<int>(row_index));
+  }
+
+  void report_row(std::size_t row_index, std::string cause) {
+    mistakes_.push_back(set_.make_mistake(set_.rows[row_index].origin, std::move(cause)));
+  }
+
+  const RowSet& set_;
+  bool extends_accounts_;
+  const RequestSender& send_request_;
+  std::uint64_t request_number_ = 0;
+  proto::RowReply rows_;
+  ImportPlan plan_;
+  std::vector<world::Mistake> mistakes_;
+};
+
+}  // namespace
+
+ImportPlan plan_import(const RowSet& set, bool extends_accounts,
+                       const RequestSender& send_request) {
+  return Planner(set, extends_accounts, send_request).make_plan();
+}
+
+}  // namespace nimbara::data_import

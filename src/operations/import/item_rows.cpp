@@ -1,0 +1,109 @@
+#include "operations/import/item_rows.h"
+
+#include <fmt/format.h>
+
+#include "core/containers.h"
+#include "core/limits.h"
+#include "game/transaction/objects.h"
+#include "operations/import/row_source.h"
+
+namespace nimbara::data_import {
+namespace {
+
+using ItemsByHolder = HashMap<std::string, std::vector<const ItemRow*>>;
+
+// Collects the contents of one root.
+class ContentBuilder {
+ public:
+  ContentBuilder(ItemsByHolder& unattached_items, RowSet& set, std::size_t row_index,
+                 std::vector<world::Mistake>& mistakes)
+      : unattached_items_(unattached_items),
+        set_(set),
+        row_index_(row_index),
+        mistakes_(mistakes) {}
+
+  void complete_row() {
+    message_.ParseFromString(root_.objects);
+    attach_items(root_, /*holder_number=*/1);
+    std::ranges::sort(item_hashes_);
+    root_.items_key = make_row_key(root_.row_key, fmt::to_string(fmt::join(item_hashes_, "")));
+    root_.objects = message_.SerializeAsString();
+    if (const std::string cause = find_exceeded_limit(); !cause.empty())
+      mistakes_.push_back(set_.make_mistake(root_.origin, "with the rows of its items, " + cause));
+  }
+
+ private:
+  void attach_items(const Row& root, std::uint64_t holder_number) {
+    for (std::vector holders{std::pair(&root, holder_number)}; !holders.empty();) {
+      const auto [holder, number] = holders.back();
+      holders.pop_back();
+      const auto entry = unattached_items_.find(holder->row_key);
+      if (entry == unattached_items_.end()) continue;
+      for (const ItemRow* item : entry->second) {
+        holders.emplace_back(&item->row, message_.objects_size() + 1);
+        append_objects(item->row, number);
+      }
+      unattached_items_.erase(entry);
+    }
+  }
+
+  void append_objects(const Row& item, std::uint64_t holder_number) {
+    const int offset = message_.objects_size();
+    message_.MergeFromString(item.objects);
+    for (int index = offset; index < message_.objects_size(); ++index) {
+      proto::Object& object = *message_.mutable_objects(index);
+      object.set_holder(object.holder() == 0 ? holder_number : object.holder() + offset);
+      const std::string& key = object.data().unique_key();
+      if (!key.empty()) set_.unique_keys.push_back({row_index_, key});
+    }
+    item_hashes_.push_back(item.items_key);
+    root_.has_references = root_.has_references || item.has_references;
+  }
+
+  [[nodiscard]] std::string find_exceeded_limit() const {
+    const proto::Kind kind = game::to_kind(message_.objects(0).data().kind());
+    if (game::is_npc(kind) || kind == proto::KIND_DOOR) return "a door or an NPC would hold items";
+    if (root_.objects.size() > max_row_byte_count)
+      return fmt::format("the object exceeds {} bytes", max_row_byte_count);
+    std::vector<std::size_t> depths(message_.objects_size());
+    std::vector<std::size_t> held_counts(message_.objects_size());
+    for (int index = 1; index < message_.objects_size(); ++index) {
+      const std::size_t holder_index = message_.objects(index).holder() - 1;
+      depths[index] = depths[holder_index] + 1;
+      if (depths[index] > max_holder_depth)
+        return fmt::format("an item is inside more than {} holders", max_holder_depth);
+      if (++held_counts[holder_index] > max_held_object_count)
+        return fmt::format("an object holds more than {} stacks", max_held_object_count);
+    }
+    return {};
+  }
+
+  ItemsByHolder& unattached_items_;
+  RowSet& set_;
+  std::size_t row_index_;
+  Row& root_ = set_.rows[row_index_];
+  std::vector<world::Mistake>& mistakes_;
+  proto::CreateRows::Row message_;
+  std::vector<std::string_view> item_hashes_;
+};
+
+}  // namespace
+
+void attach_item_rows(const std::deque<ItemRow>& items, RowSet& set,
+                      std::vector<world::Mistake>& mistakes) {
+  ItemsByHolder unattached_items;
+  for (const ItemRow& item : items) unattached_items[item.holder.row_key].push_back(&item);
+  for (std::size_t index = 0; index < set.rows.size(); ++index) {
+    if (unattached_items.contains(set.rows[index].row_key))
+      ContentBuilder(unattached_items, set, index, mistakes).complete_row();
+  }
+  for (const auto& [holder_key, orphans] : unattached_items) {
+    const Reference& holder = orphans.front()->holder;
+    mistakes.push_back(set.make_mistake(
+        holder.origin, fmt::format("holder: the files lack the {} or its outermost holder; import "
+                                   "items in one command with their holder",
+                                   holder.description)));
+  }
+}
+
+}  // namespace nimbara::data_import

@@ -1,0 +1,64 @@
+// The checked rows of an import.
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "authority/state/row_table.h"
+#include "protocol/record.pb.h"
+#include "world/mistake.h"
+
+namespace nimbara::data_import {
+
+// Returns a hash of the identity of a row; see proto::ReserveRows.
+[[nodiscard]] std::string make_row_key(std::string_view type_name, std::string_view id);
+
+struct Origin {
+  std::uint32_t file_index = 0;
+  std::uint32_t line = 0;
+};
+
+// A root with its contents.
+struct Row {
+  Origin origin;
+  std::string row_key;
+  std::string items_key;  // Identifies the item rows that it holds; empty without any.
+  // A serialized CreateRows.Row, which takes a fraction of the parsed size. Its objects are
+  // numbered from 1, and an object field has first_placeholder plus an index of RowSet::references.
+  std::string objects;
+  bool has_references = false;
+};
+
+struct Reference {
+  Origin origin;  // Of its first use.
+  std::string row_key;
+  std::string description;  // As in `character "17"`.
+};
+
+struct RowName {
+  std::size_t row_index = 0;
+  std::string name;
+};
+
+// Its encoding is as long as that of any id of the log, so a row can't outgrow its limits.
+inline constexpr std::uint64_t first_placeholder = 1U << 27U;
+
+struct RowSet {
+  std::vector<std::string> file_names;
+  std::deque<Row> rows;
+  std::deque<Reference> references;
+  std::vector<RowName> accounts;     // Of the characters, in the order of the rows.
+  std::vector<RowName> unique_keys;  // Of the other roots, and of items.
+
+  [[nodiscard]] world::Mistake make_mistake(Origin origin, std::string cause) const {
+    return {file_names[origin.file_index], origin.line, std::move(cause)};
+  }
+};
+
+class InvalidImport : public std::runtime_error {
+ public:
+  explicit InvalidImport(std::vector<world::Mistake> mistakes)
+      : runtime_error(world::format_mistakes("the import files", std::move(mistakes))) {}
+};
+
+}  // namespace nimbara::data_import

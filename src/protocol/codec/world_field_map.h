@@ -1,0 +1,34 @@
+// The current values of the world fields.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "protocol/record.pb.h"
+
+namespace nimbara {
+
+inline constexpr std::size_t max_world_field_count = 32;
+inline constexpr std::size_t max_world_field_byte_count = 1'024;
+
+// Merging is commutative and idempotent, so copies that have seen the same assignments are equal.
+class WorldFieldMap {
+ public:
+  void merge_field(const proto::WorldField& field);
+  void merge_fields(const proto::WorldFields& fields);
+  // Returns whether merge_field would keep `field`.
+  [[nodiscard]] bool is_newer(const proto::WorldField& field) const;
+
+  // Returns nullptr for a field that was never assigned.
+  [[nodiscard]] const proto::WorldField* find_field(std::string_view name) const;
+  [[nodiscard]] bool is_empty() const { return fields_.empty(); }
+  // It differs between copies.
+  [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
+  [[nodiscard]] proto::WorldFields to_proto() const;
+
+ private:
+  std::map<std::string, proto::WorldField, std::less<>> fields_;
+  std::uint64_t change_count_ = 0;
+};
+
+}  // namespace nimbara

@@ -1,0 +1,1 @@
+nimbara_add_tests(import nimbara_import nimbara_history_service nimbara_test_support)

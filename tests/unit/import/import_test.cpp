@@ -1,0 +1,266 @@
+// Imports into a state machine without a network. The simulator's tests add the faults.
+#include <gmock/gmock.h>
+
+#include "authority/apply/authority.h"
+#include "authority/state/row_request.h"
+#include "game/transaction/custom_fields.h"
+#include "game/transaction/objects.h"
+#include "operations/history/service/entry_extractor.h"
+#include "operations/import/importer.h"
+#include "operations/import/row_reader.h"
+#include "protocol/codec/accounts.h"
+#include "protocol/codec/rules_version.h"
+#include "world/change_planner.h"
+
+namespace nimbara::data_import {
+namespace {
+
+using testing::HasSubstr;
+using Files = std::vector<std::pair<std::string, std::string>>;
+
+constexpr std::string_view world_text = R"(
+  bounds_m = [0, 0, 100, 100]
+  spawn_points = [{ position_m = [1, 2] }]
+  new_character = { balance = 500, fields.job = "tourist" }
+  types.character.fields = { job = { type = "text" }, friend = { type = "object" } }
+  types.coffee = { kind = "item", max_stack_size = 10 }
+  types.bag = { kind = "item", fields.owner = { type = "object", visibility = "public" } }
+  [types.note]
+  kind = "record"
+  fields.owner = { type = "object" }
+  fields.isRead = { type = "boolean" }
+  fields.tags = { type = "table" }
+  fields.weight = { type = "number" }
+  indexes.by_owner.fields = ["owner"]
+)";
+
+world::World make_world(const std::string& default_text) {
+  return world::parse_world(
+      {{"world.toml", fmt::format("{}fields.text = {{ type = 'text', default = '{}' }}", world_text,
+                                  default_text)}});
+}
+
+Files make_mixed_files() {
+  return {
+      {"a.csv",
+       "type,id,account,balance,fields.friend\ncharacter,1,ada,70,3\ncharacter,2,ada,5,\ncharacter,"
+       "3,bob,,1\n"},
+      {"b.csv", "type,id,holder,quantity,balance,fields.owner\ncoffee,,bag:9,25,,\nbag,9,1,,4,3\n"},
+      {"c.jsonl",
+       R"({"type":"note","id":1,"fields":{"owner":2}})"
+       "\n"
+       R"({"type":"vehicle","unique_key":"plate:X","position_m":[5,6],"items":[{"type":"coffee"}]})"}};
+}
+
+class ImportTest : public testing::Test {
+ protected:
+  ImportTest() {
+    proto::Record record;
+    *record.mutable_create_world()->mutable_definition() = make_world("").make_initial_definition();
+    apply_record(record);
+    record.mutable_activate_rules()->set_version(newest_rules_version);
+    apply_record(record);
+  }
+
+  ApplyResult apply_record(const proto::Record& record) {
+    ApplyResult result = authority_->apply(get_successor(authority_->get_metadata().index), record);
+    if (result.verdict != proto::VERDICT_ACCEPTED) return result;
+    history::visit_log_creations(record, result, authority_->get_store(),
+                                 [&](const history::Entry& entry) {
+                                   EXPECT_EQ(entry.action, "import");
+                                   recorded_balance_ += entry.balance;
+                                   recorded_quantity_ += entry.quantity;
+                                 });
+    return result;
+  }
+
+  proto::FromReplica answer_request(const proto::ToReplica& request) {
+    proto::FromReplica reply;
+    if (request.has_proposal()) {
+      const ApplyResult result = apply_record(request.proposal().record());
+      if (remaining_proposal_count_-- == 0) throw std::runtime_error("interrupted");
+      reply.mutable_proposal_reply()->set_verdict(result.verdict);
+      reply.mutable_proposal_reply()->set_rejection_detail(result.rejection_detail);
+      return reply;
+    }
+    proto::RowRequest rows;
+    rows.ParseFromString(request.row_request());
+    reply.set_row_reply(answer_row_request(authority_->get_state(), rows).SerializeAsString());
+    return reply;
+  }
+
+  ImportTotals import_files(const Files& files, const ImportOptions& options = {}) {
+    const proto::WorldDefinition definition = *authority_->get_metadata().definition;
+    RowReader reader(definition, /*runs_on_create=*/false);
+    for (const auto& [name, text] : files) {
+      std::istringstream stream(text);
+      reader.read_file(name, stream);
+    }
+    return import_rows(std::move(reader).take_rows(), definition, options,
+                       [this](const proto::ToReplica& request) { return answer_request(request); });
+  }
+
+  std::string get_error(const Files& files) {
+    try {
+      import_files(files);
+    } catch (const std::runtime_error& error) {
+      return error.what();
+    }
+    return "no error";
+  }
+
+  Object get_character(const std::string& account, std::uint32_t number = 1) {
+    return authority_->get_store().get(
+        authority_->find_key_owner(make_account_key(account, number)));
+  }
+
+  proto::Value get_field(const Object& object, const std::string& name) {
+    const game::Content content(*authority_->get_metadata().definition);
+    return game::get_field(*object.data, *game::find_field(*content.find_type(object), name));
+  }
+
+  void expect_mixed_objects() {
+    const ObjectStore& store = authority_->get_store();
+    EXPECT_EQ(store.get_object_count(), 10);
+    EXPECT_EQ(recorded_balance_, 79);
+    EXPECT_EQ(recorded_quantity_, 27);
+    const Object ada = get_character("ada");
+    const Object bob = get_character("bob");
+    EXPECT_EQ(ada.data->balance(), 70);
+    EXPECT_EQ(bob.data->balance(), 0);
+    EXPECT_EQ(get_field(ada, "job").text(), "tourist");
+    EXPECT_EQ(ObjectId{get_field(ada, "friend").object()}, bob.id);
+    EXPECT_EQ(ObjectId{get_field(bob, "friend").object()}, ada.id);
+    EXPECT_EQ(
+        ObjectId{
+            game::get_controller_state(*get_character("ada", 2).data).user().first_character()},
+        ada.id);
+    ASSERT_EQ(store.get_held_ids(ada.id).size(), 1);
+    const Object bag = store.get(store.get_held_ids(ada.id)[0]);
+    EXPECT_EQ(ObjectId{get_field(bag, "owner").object()}, bob.id);
+    EXPECT_EQ(store.get_held_ids(bag.id).size(), 3);
+    EXPECT_NE(store.get(authority_->find_key_owner("plate:X")).layers, 0);
+    EXPECT_EQ(authority_->get_state().indexes.get_indexes().begin()->second.keys.get_entry_count(),
+              1);
+  }
+
+  std::unique_ptr<Authority> authority_ = std::make_unique<Authority>();
+  int remaining_proposal_count_ = -1;  // The proposal after them is applied, but has no reply.
+  std::int64_t recorded_balance_ = 0;  // By the history, as is the next.
+  std::int64_t recorded_quantity_ = 0;
+};
+
+TEST_F(ImportTest, CreatesRowsOfSeveralFilesOnce) {
+  const LogIndex index = authority_->get_metadata().index;
+  EXPECT_EQ(import_files(make_mixed_files(), {.is_dry_run = true}).stack_count, 5);
+  EXPECT_EQ(authority_->get_metadata().index, index);
+
+  const ImportTotals totals = import_files(make_mixed_files());
+  EXPECT_EQ(std::tuple(totals.character_count, totals.other_root_count, totals.stack_count),
+            std::tuple(3, 2, 5));
+  EXPECT_TRUE(totals.balance == 79);
+  EXPECT_EQ(import_files(make_mixed_files()).skipped_row_count, 5);
+  expect_mixed_objects();
+}
+
+TEST_F(ImportTest, ContinuesFromCheckpointAfterEachRecord) {
+  for (int count = 0; count < 2; ++count) {
+    remaining_proposal_count_ = 0;
+    ASSERT_EQ(get_error(make_mixed_files()), "interrupted");
+    authority_ = std::make_unique<Authority>(authority_->take_snapshot().to_packed_proto());
+  }
+  EXPECT_EQ(import_files(make_mixed_files()).skipped_row_count, 5);
+  expect_mixed_objects();
+}
+
+TEST_F(ImportTest, LaterFilesReferToEarlierRows) {
+  import_files(make_mixed_files());
+  Files files = make_mixed_files();
+  files[0].second += "character,4,ada,1,\n";
+  EXPECT_EQ(import_files(files).character_count, 1);
+  import_files({{"d.csv", "type,account,fields.friend\ncharacter,cy,4\n"}});
+  EXPECT_EQ(ObjectId{get_field(get_character("cy"), "friend").object()},
+            get_character("ada", 3).id);
+}
+
+TEST_F(ImportTest, RefusesConflictsWithCityBeforeAnyChange) {
+  import_files(make_mixed_files());
+  const LogIndex index = authority_->get_metadata().index;
+  const Files further_character{{"d.csv", "type,id,account\ncharacter,7,new\ncharacter,8,bob\n"}};
+  EXPECT_THAT(get_error(further_character),
+              HasSubstr("d.csv:3: account: \"bob\" has the character"));
+  EXPECT_THAT(get_error({{"d.csv", "type,unique_key\nnote,plate:X\n"}}),
+              HasSubstr("d.csv:2: unique_key: object"));
+  Files further_item = make_mixed_files();
+  further_item[1].second += "coffee,,3,,,\n";
+  EXPECT_THAT(get_error(further_item),
+              HasSubstr("a.csv:4: an earlier import has created this row with other item rows"));
+  EXPECT_EQ(authority_->get_metadata().index, index);
+
+  import_files(further_character, {.extends_accounts = true});
+  EXPECT_NE(get_character("bob", 2).id, ObjectId{});
+}
+
+TEST_F(ImportTest, ReadsCsvAsSpreadsheetsSaveIt) {
+  import_files({{"A.CSV",
+                 "\xEF\xBB\xBF\r\n Type "
+                 ";ID;Fields.isread;fields.text;fields.tags;fields.weight;\r\n;;;;;;\r\n"
+                 "note;1;TRUE;\"é;\"\"a\"\"\r\nb\";\"[1, \"\"x\"\"]\";NULL;\r\n"}});
+  const Object note = authority_->get_store().get(ObjectId{1});
+  EXPECT_TRUE(get_field(note, "isRead").boolean());
+  EXPECT_EQ(get_field(note, "text").text(), "é;\"a\"\nb");
+  EXPECT_EQ(get_field(note, "tags").list().elements_size(), 2);
+}
+
+TEST_F(ImportTest, UsesDefaultsOfEditedWorld) {
+  proto::Record edit;
+  *edit.mutable_change_definition() =
+      world::plan_change(make_world("new"), *authority_->get_metadata().definition, {}, 1)->change;
+  ASSERT_EQ(apply_record(edit).verdict, proto::VERDICT_ACCEPTED);
+  import_files({{"a.jsonl", R"({"type":"note","id":1})"
+                            "\n"
+                            R"({"type":"note","id":2,"fields":{"text":""}})"}});
+  EXPECT_EQ(get_field(authority_->get_store().get(ObjectId{1}), "text").text(), "new");
+  EXPECT_EQ(get_field(authority_->get_store().get(ObjectId{2}), "text").text(), "");
+}
+
+TEST_F(ImportTest, NamesLineAndCauseOfEachMistake) {
+  const std::vector<std::array<std::string, 3>> cases{
+      {"a.csv", "type,id,fields.text,balance\nnote,1,\"a\nb\",\nnote,2,,\"1,500\"\n",
+       ":4: balance: \"1,500\" is not an integer"},
+      {"a.csv", "type,id\nnote,1\nnote,1\n", ":3: id: a.csv:2 is also the note \"1\""},
+      {"a.csv", "type,id\nnote,1,2\n", ":2: cell 3 has no column"},
+      {"a.csv", "type,id\nnote\n", ":2: the row has 1 cells"},
+      {"a.csv", "type,id\nnote,\"1\n", ":2: a quoted cell has no closing quote"},
+      {"a.csv", "type,id\nnote,caf\xE9\n", ":2: the text is not UTF-8"},
+      {"a.csv", "id,name\n", ":1: expected a header with the column \"type\""},
+      {"a.csv", "type,id,balanse\nnote,1,2\n",
+       ":2: balanse: unknown key; did you mean \"balance\"?"},
+      {"a.csv", "type,id,balance\nnote,1,-2\n", ":2: balance: -2 is outside the range"},
+      {"a.csv", "type,id,x_m,y_m\nvehicle,1,500,1\n", ":2: position_m: [500, 1, 0] is outside"},
+      {"a.csv", "type,id,fields.owner\nnote,1,7\n",
+       ":2: neither the files nor an earlier import have the character \"7\""},
+      {"a.csv", "type,id,holder\nbag,1,bag:1\n",
+       ":2: holder: the files lack the bag \"1\" or its outermost holder"},
+      {"a.csv", "type,account\ncharacter,console:x\n",
+       ":2: account: an account has no control character"},
+      {"a.csv", "type,account,holder,quantity\ncharacter,a,,\nbag,,a,4096\nbag,,a,1\n",
+       ":2: with the rows of its items, an object holds more than 4096 stacks"},
+      {"a.jsonl", "\n{\"type\":\"note\"}", ":2: id: this required key is missing"},
+      {"a.jsonl", "{\"type\":\"note\",}", ":1: invalid JSON at byte 16"},
+      {"a.jsonl", R"({"type":"note","type":"bag"})", ":1: the key \"type\" is repeated"},
+      {"a.jsonl", R"({"id":18446744073709551616})",
+       ":1: the integer 18446744073709551616 exceeds 63 bits"},
+      {"a.jsonl", "{\"a\":" + std::string(1'000, '['),
+       ":1: the JSON is nested more than 32 levels"},
+      {"a.jsonl", std::string(max_row_byte_count + 1, ' '), ":1: the line exceeds 4194304 bytes"},
+      {"a.json", "[{}]", ":1: expected one whole JSON object on each line"},
+      {"a.xlsx", "", ": expected a name that ends with"},
+  };
+  for (const auto& [name, text, expected_error] : cases)
+    EXPECT_THAT(get_error({{name, text}}), HasSubstr(name + expected_error));
+  EXPECT_EQ(authority_->get_metadata().last_counter, 0);
+}
+
+}  // namespace
+}  // namespace nimbara::data_import
