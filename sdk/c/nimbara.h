@@ -69,6 +69,7 @@ enum nimbara_event_type {
   NIMBARA_EVENT_GAME = 9,      /* object: the actor; name; channel; text: the payload, a Value. */
   NIMBARA_EVENT_GAME_GAP = 10, /* Game events may have been lost. */
   NIMBARA_EVENT_WORLD = 11,    /* text: {definition, content}, at the login and on each change. */
+  NIMBARA_EVENT_WORLD_FIELDS = 20, /* Likewise. text: all world fields, a Value.Table. */
   /* The server has not followed nimbara_report_pose. Move the body to the update's `player`. */
   NIMBARA_EVENT_CORRECTION = 12
 };

@@ -98,6 +98,10 @@ void UpdateCollector::handle_definition(const proto::WorldDefinition& definition
                         format_bytes<proto::Content>(definition.content())));
 }
 
+void UpdateCollector::handle_world_fields(const proto::Value::Table& fields) {
+  add_event({.type = NIMBARA_EVENT_WORLD_FIELDS}, format_json(fields));
+}
+
 void UpdateCollector::handle_correction(const Pose& /*pose*/) {
   add_event({.type = NIMBARA_EVENT_CORRECTION});
 }

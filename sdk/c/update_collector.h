@@ -30,6 +30,7 @@ class UpdateCollector final : public ClientObserver {
 
   void handle_frame(const ViewFrame& frame) override;
   void handle_definition(const proto::WorldDefinition& definition) override;
+  void handle_world_fields(const proto::Value::Table& fields) override;
   void handle_correction(const Pose& pose) override;
   void handle_result(const proto::ActionResult& result) override;
   void handle_private_state(const PrivateState& state) override;

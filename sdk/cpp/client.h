@@ -41,6 +41,8 @@ class ClientObserver {
   virtual void handle_frame(const ViewFrame& /*frame*/) {}
   // At the login, and when the world's files have changed. It precedes that frame's handle_frame.
   virtual void handle_definition(const proto::WorldDefinition& /*definition*/) {}
+  // Likewise for the world fields, if the world has any.
+  virtual void handle_world_fields(const proto::Value::Table& /*fields*/) {}
   // The server has not followed report_pose. The game must move its body to the saved `pose`.
   virtual void handle_correction(const Pose& /*pose*/) {}
   // Once for each action of this client or its backlog, in sequence order.
@@ -102,6 +104,8 @@ class Client final : public Process {
   [[nodiscard]] std::uint64_t get_login_epoch() const;
   // Without spawn points and new_character. Valid after the login.
   [[nodiscard]] const proto::WorldDefinition& get_definition() const;
+  // Returns every world field, ascending by name.
+  [[nodiscard]] const proto::Value::Table& get_world_fields() const;
   // Empty while there is no such connection.
   [[nodiscard]] std::string get_active_address() const;
   [[nodiscard]] std::string get_standby_address() const;

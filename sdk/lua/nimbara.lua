@@ -260,6 +260,16 @@ function nimbara.refuse(reason) end
 ---@return number
 function nimbara.get_time() end
 
+---Returns a copy of a field of `[world_fields]`. Another node's assignment arrives after a few commits.
+---@param name string
+---@return Value
+function nimbara.get_world_field(name) end
+
+---Assigns a field of `[world_fields]`, which every client receives. The latest assignment wins.
+---@param name string
+---@param value Value `nil` restores the default.
+function nimbara.set_world_field(name, value) end
+
 ---@param id integer
 ---@return Object
 function nimbara.get_object(id) end

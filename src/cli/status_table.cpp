@@ -133,6 +133,19 @@ std::string format_quarantine(const proto::Status& status) {
   return text;
 }
 
+std::string format_pending_indexes(const proto::Status& status) {
+  std::string text;
+  for (const proto::Status::PendingIndex& index : status.pending_indexes()) {
+    text += fmt::format("Queries wait for the index of {} by {}: ", index.type_name(),
+                        fmt::join(index.field_names(), ", "));
+    text += index.has_filled_percent()
+                ? fmt::format("it is {}% filled\n", index.filled_percent())
+                : fmt::format("at least {} objects await their migration, such as {}\n",
+                              index.outdated_object_count(), index.outdated_object());
+  }
+  return text;
+}
+
 std::string format_slow_machines(const proto::Status& status) {
   std::string text;
   for (const proto::SlowMachine& machine : status.slow_machines()) {
@@ -168,9 +181,9 @@ std::string format_status_table(const proto::Status& status) {
                      status.applied_index(), status.object_count(),
                      std::max(1U, status.rules_version())) +
          format_recovery_fence(status) + format_slow_machines(status) + format_quarantine(status) +
-         format_outbox(status) + format_messages(status) + format_replicas(status) +
-         format_nodes(status) + format_partitions(status) + format_stages(status) +
-         format_events(status);
+         format_pending_indexes(status) + format_outbox(status) + format_messages(status) +
+         format_replicas(status) + format_nodes(status) + format_partitions(status) +
+         format_stages(status) + format_events(status);
 }
 
 }  // namespace nimbara::cli

@@ -83,28 +83,36 @@ proto::Field& add_field(Field::Visibility visibility, StateSections& state) {
 
 }  // namespace
 
-void read_field_definitions(Section& section, proto::TypeDefinition& type) {
-  // By the numbers of Field::Type and Field::Visibility.
+Field read_field_definition(Section& definition, std::size_t max_byte_count) {
+  // By the numbers of Field::Type.
   static const std::vector<std::string> type_names{"boolean", "integer", "number",
                                                    "text",    "object",  "table"};
+  Field field;
+  field.set_name(definition.get_name());
+  definition.require_key("type");
+  const auto type_index = definition.read_choice("type", "field type", type_names);
+  if (!type_index) {
+    definition.accept_unknown_keys();
+    return field;
+  }
+  field.set_type(static_cast<Field::Type>(*type_index));
+  *field.mutable_default_value() = read_value(definition, "default", field.type());
+  if (field.default_value().ByteSizeLong() > max_byte_count)
+    definition.report("default", fmt::format("the value exceeds {} bytes", max_byte_count));
+  return field;
+}
+
+void read_field_definitions(Section& section, proto::TypeDefinition& type) {
+  // By the numbers of Field::Visibility.
   static const std::vector<std::string> visibility_names{"server", "controller", "public"};
   section.visit_named_tables("fields", [&](Section& definition) {
     if (type.fields_size() == max_field_count) {
       definition.report("", fmt::format("a type has at most {} fields", max_field_count));
     }
-    Field& field = *type.add_fields();
-    field.set_name(definition.get_name());
+    Field& field = *type.add_fields() =
+        read_field_definition(definition, game::max_field_byte_count);
     field.set_visibility(static_cast<Field::Visibility>(
         definition.read_choice("visibility", "visibility", visibility_names).value_or(0)));
-    definition.require_key("type");
-    const auto type_index = definition.read_choice("type", "field type", type_names);
-    if (!type_index) return definition.accept_unknown_keys();
-    field.set_type(static_cast<Field::Type>(*type_index));
-    *field.mutable_default_value() = read_value(definition, "default", field.type());
-    if (field.default_value().ByteSizeLong() > game::max_field_byte_count) {
-      definition.report("default",
-                        fmt::format("the value exceeds {} bytes", game::max_field_byte_count));
-    }
   });
 }
 

@@ -15,6 +15,9 @@ struct StateSections {
 // Returns the id that the value at `key` names, or 0 after a mistake.
 using ReferenceReader = std::function<std::uint64_t(Section& section, std::string_view key)>;
 
+// Reads `type` and `default`.
+[[nodiscard]] proto::FieldDefinition read_field_definition(Section& definition,
+                                                           std::size_t max_byte_count);
 // Both read the table `fields` of `section`.
 void read_field_definitions(Section& section, proto::TypeDefinition& type);
 // Stores each value that differs from its default in the section of its visibility. Without

@@ -7,6 +7,7 @@
 #include "core/toml_document.h"
 #include "game/transaction/constants.h"
 #include "game/transaction/content.h"
+#include "protocol/codec/world_field_map.h"
 #include "world/object_reader.h"
 #include "world/saved_file.h"
 #include "world/script_check.h"
@@ -91,6 +92,7 @@ class WorldParser {
     // Without one of the files, the names that it defines would be reported as well.
     if (!mistakes_.empty()) throw InvalidWorld(std::move(mistakes_));
     read_settings();
+    read_world_fields();
     read_instances();
     read_geometry();
     read_objects();
@@ -163,6 +165,17 @@ class WorldParser {
       channel.set_name(section.get_name());
       channel.set_is_open(section.read_boolean("is_open").value_or(false));
     });
+  }
+
+  void read_world_fields() {
+    auto& fields = *world_.content.mutable_world_fields();
+    visit_named_tables("world_fields", [&](Section& section) {
+      if (std::cmp_equal(fields.size(), max_world_field_count))
+        section.report("",
+                       fmt::format("a world has at most {} world fields", max_world_field_count));
+      *fields.Add() = read_field_definition(section, max_world_field_byte_count);
+    });
+    std::ranges::sort(fields, {}, &proto::FieldDefinition::name);
   }
 
   void read_instances() {

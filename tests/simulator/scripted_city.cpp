@@ -61,7 +61,7 @@ ScriptedCity::ScriptedCity(std::uint64_t seed, const proto::CreateWorld& world,
     : SimulatedCity(seed, world, options) {
   wait_until("an area for each node", [&] {
     return get_authority().get_metadata().map.partitions_size() ==
-           static_cast<int>(options.node_count);
+           static_cast<int>(options.node_count / list_shards().size());
   });
   const proto::Rectangle& area =
       find_partition(get_authority().get_metadata().map, Vector3{})->area();

@@ -23,9 +23,10 @@ import {
 } from "./private_state.js";
 import * as proto from "./protocol.js";
 import { SessionEndedError, type SessionEndReason } from "./session_end.js";
-import { configureTextDecoding, decodeValue, type ObjectId, type Value } from "./values.js";
+import { configureTextDecoding, decodeValue, type Fields, type ObjectId, type Value } from "./values.js";
 import { createServiceCharacter, View } from "./view.js";
 import { areWorldsEqual, decodeWorld, type World } from "./world.js";
+import { WorldFieldTracker } from "./world_fields.js";
 
 export interface QueuePosition {
   /** From 1. It may rise when logins with a higher priority arrive. */
@@ -58,6 +59,8 @@ export interface ClientEvents {
   connection: [event: ConnectionEvent];
   /** The world's files have changed. */
   world: [world: World];
+  /** A world field has changed since the login. */
+  worldFields: [fields: Fields];
   remove: [object: WorldObject];
   add: [object: WorldObject];
   /** The public state or the links have changed. Movement causes no such event. */
@@ -94,6 +97,7 @@ export class Client extends Emitter<ClientEvents> {
   readonly #queue: ActionQueue;
   readonly #view = new View();
   readonly #movement = new Movement(this.#view, this.#sendRequest);
+  readonly #worldFields = new WorldFieldTracker();
   readonly #inspector = new Inspector(this.#sendRequest);
   readonly #privateState = new PrivateStateTracker();
   readonly #firstGateway: string;
@@ -161,6 +165,11 @@ export class Client extends Emitter<ClientEvents> {
 
   get world(): World {
     return this.#getLogin().world;
+  }
+
+  /** The values that scripts set for the whole city, such as the weather. */
+  get worldFields(): Fields {
+    return this.#worldFields.fields;
   }
 
   /** The objects in view, the own character included. */
@@ -412,6 +421,7 @@ export class Client extends Emitter<ClientEvents> {
       const { x, y, z, heading } = this.location;
       Object.assign(character, { x, y, z, heading });
     }
+    const areWorldFieldsNew = this.#worldFields.applyFrame(frame);
     const isPrivateStateNew = this.#privateState.applyFrame(frame, world);
     const inspection = this.#inspector.applyFrame(frame, world, this.privateState.inventory);
     const results = this.#queue.acceptResults(frame);
@@ -424,6 +434,7 @@ export class Client extends Emitter<ClientEvents> {
       this.emit("connection", { type: "switched", address: this.activeGateway ?? "", detail: "" });
     }
     if (isWorldNew) this.emit("world", world);
+    if (previous && areWorldFieldsNew) this.emit("worldFields", this.worldFields);
     for (const object of changes.removed) this.emit("remove", object);
     for (const object of changes.added) this.emit("add", object);
     for (const [object, details] of changes.changed) this.emit("change", object, details);

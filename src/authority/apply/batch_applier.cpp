@@ -35,6 +35,18 @@ void check_events(const proto::Batch& batch) {
   }
 }
 
+void check_world_fields(const proto::Batch& batch) {
+  for (const proto::Transaction& transaction : batch.transactions()) {
+    for (const proto::WorldField& field : transaction.world_fields()) {
+      if (std::max(field.name().size(), field.value().size()) <= max_world_field_byte_count)
+        continue;
+      throw_rejection(proto::VERDICT_LIMIT_EXCEEDED,
+                      "action '{}' of object {} assigns a world field of more than {} bytes",
+                      transaction.action(), transaction.actor(), max_world_field_byte_count);
+    }
+  }
+}
+
 void apply_transactions(const proto::Batch& batch, StoreEditor& editor, const ObjectStore& store,
                         const OperationObserver& observer) {
   for (int index = 0; index < batch.transactions_size(); ++index) {
@@ -125,6 +137,7 @@ void BatchApplier::apply_batch(proto::Session& session, const proto::SessionReco
                 tick);
   }
   if (Rules{metadata_.rules_version}.limits_events) check_events(batch);
+  check_world_fields(batch);
   StoreEditor editor(store_, writer);
   std::optional<MovementApplier> movement;
   std::vector<MotionStateRow> motion_rows;
@@ -151,6 +164,10 @@ void BatchApplier::apply_batch(proto::Session& session, const proto::SessionReco
   for (const MotionStateRow& row : motion_rows) store_.set_motion_state(row.id, row.state);
   KeyRegistrar(state_, result_).commit_key_claims(editor);
   commit_transactions(editor, tick);
+  for (const proto::Transaction& transaction : batch.transactions()) {
+    for (const proto::WorldField& field : transaction.world_fields())
+      metadata_.world_fields.merge_field(field);
+  }
   for (int index = 0; const HandoffGroups& groups : sealed_groups) {
     GrantAssigner(state_, result_).move_groups(writer.session, batch.seals(index++), groups);
   }

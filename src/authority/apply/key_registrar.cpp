@@ -50,6 +50,7 @@ void KeyRegistrar::commit_key_claims(const StoreEditor& editor) {
       apply_claim_notice(notice);
       continue;
     }
+    if (notice.claim() == 0) keys_.erase_key(ObjectId{notice.object()});
     proto::ForwardedMessage forwarded;
     *forwarded.mutable_key_claim() = notice;
     OutboxWriter(state_, result_).append_to_outbox(directory_shard, std::move(forwarded));
@@ -62,6 +63,7 @@ void KeyRegistrar::apply_claim_notice(const proto::KeyClaimNotice& notice) {
   std::set<std::uint64_t>& open_claims = metadata_.transfers.open_key_claims;
   const ObjectId id{notice.object()};
   if (notice.releases_key()) release_key(id);
+  if (notice.claim() == 0) return;
   std::vector<proto::KeyClaimNotice>& contested = metadata_.transfers.contested_key_claims;
   // A RestoreReferences may have preceded the claim's first notice.
   if (!notice.key().empty() && open_claims.contains(notice.claim()) &&

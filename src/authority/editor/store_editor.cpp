@@ -145,6 +145,8 @@ void StoreEditor::dispatch(const Operation& operation) {
       return begin_key_claim(operation.begin_key_claim());
     case Operation::kFinishKeyClaim:
       return finish_key_claim(operation.finish_key_claim());
+    case Operation::kReleaseKey:
+      return release_key(ObjectId{operation.release_key().object()});
     case Operation::kChangeLogin:
       return change_login(operation.change_login());
     case Operation::kRecordResult:

@@ -88,6 +88,7 @@ class StoreEditor {
   void consume_message(const Operation::ConsumeMessage& consume);
   void begin_key_claim(const Operation::BeginKeyClaim& begin);
   void finish_key_claim(const Operation::FinishKeyClaim& finish);
+  void release_key(ObjectId id);
   void cancel_key_claims(const Object& deleted);
   void add_claim_notice(std::uint64_t claim, ObjectId claimant, const std::string& key);
   void change_login(const Operation::ChangeLogin& change);

@@ -49,6 +49,12 @@ void StoreEditor::finish_key_claim(const Operation::FinishKeyClaim& finish) {
   granted.set_object(finish.object());
 }
 
+void StoreEditor::release_key(ObjectId id) {
+  edit_data(id).clear_unique_key();
+  add_claim_notice(/*claim=*/0, id, {});
+  claim_notices_.back().set_releases_key(true);
+}
+
 void StoreEditor::cancel_key_claims(const Object& deleted) {
   for (const proto::KeyClaim& claim : deleted.data->key_claims()) {
     add_claim_notice(claim.id(), deleted.id, {});

@@ -193,6 +193,12 @@ void Transaction::finish_key_claim(ObjectId id, bool is_granted) {
   apply_operation(std::move(operation));
 }
 
+void Transaction::release_key(ObjectId id) {
+  proto::Operation operation;
+  operation.mutable_release_key()->set_object(to_number(id));
+  apply_operation(std::move(operation));
+}
+
 void Transaction::emit_event(proto::Event event) {
   require_within_limit(is_within_limits(event),
                        "an event exceeds the limit of {} bytes for its name or channel, or of {} "
@@ -276,6 +282,8 @@ void Transaction::roll_back(Savepoint savepoint) {
       savepoint.operation_count, record_.operations_size() - savepoint.operation_count);
   record_.mutable_events()->DeleteSubrange(savepoint.event_count,
                                            record_.events_size() - savepoint.event_count);
+  record_.mutable_world_fields()->DeleteSubrange(
+      savepoint.world_field_count, record_.world_fields_size() - savepoint.world_field_count);
   for (const proto::Operation& operation : record_.operations()) {
     const std::optional<Rejection> rejection = editor_->apply(operation);
     NIMBARA_CHECK(!rejection, "an operation of actor {} was rejected when it was applied again",

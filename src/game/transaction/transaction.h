@@ -10,6 +10,10 @@
 #include "game/transaction/content.h"
 #include "game/transaction/growth_guard.h"
 
+namespace nimbara {
+class WorldFieldMap;
+}
+
 namespace nimbara::game {
 
 class ObstacleMap;
@@ -51,12 +55,19 @@ class Transaction {
   void set_obstacles(const ObstacleMap& obstacles) { obstacles_ = &obstacles; }
   [[nodiscard]] const ObstacleMap* get_obstacles() const { return obstacles_; }
 
+  // Without them, every world field has its default.
+  void set_world_fields(const WorldFieldMap& fields) { world_fields_ = &fields; }
+  [[nodiscard]] const WorldFieldMap* get_world_fields() const { return world_fields_; }
+
   struct Savepoint {
     int operation_count = 0;
     int event_count = 0;
+    int world_field_count = 0;
+
+    bool operator==(const Savepoint&) const = default;
   };
   [[nodiscard]] Savepoint get_savepoint() const {
-    return {record_.operations_size(), record_.events_size()};
+    return {record_.operations_size(), record_.events_size(), record_.world_fields_size()};
   }
   // Undoes the operations and events after `savepoint`, in time linear in all operations.
   void roll_back(Savepoint savepoint);
@@ -117,6 +128,7 @@ class Transaction {
   void begin_key_claim(ObjectId id, const std::string& key);
   // Ends the object's oldest claim.
   void finish_key_claim(ObjectId id, bool is_granted);
+  void release_key(ObjectId id);
   void emit_event(proto::Event event);
   void consume_message(MessageId id, bool is_refused);
   // Lends the group of the actor.
@@ -139,6 +151,7 @@ class Transaction {
   const proto::WorldDefinition& definition_;
   const Content& content_;
   const ObstacleMap* obstacles_ = nullptr;
+  const WorldFieldMap* world_fields_ = nullptr;
   std::int64_t world_time_us_;
   std::unique_ptr<StoreEditor> editor_;
   GrowthGuard growth_guard_{store_};

@@ -16,7 +16,8 @@ constexpr std::size_t max_unanswered_cell_count = 64;
 bool has_content(const proto::Frame& frame) {
   return !frame.view().empty() || frame.has_welcome() || frame.has_own_pose() ||
          !frame.results().empty() || frame.has_definition() || frame.has_private_change() ||
-         frame.has_inspection_change() || !frame.events().empty() || frame.has_event_gap();
+         frame.has_inspection_change() || !frame.events().empty() || frame.has_event_gap() ||
+         frame.has_world_fields();
 }
 
 }  // namespace
@@ -162,6 +163,11 @@ void FramePublisher::send_frame(const FramePlan& plan, const Object& character,
       !plan.is_first_frame && context_.definition.is_installed()) {
     *frame.mutable_definition() = context_.definition.get_message();
   }
+  const ClientWorldFields& world_fields = context_.definition.get_world_fields();
+  if (plan.is_first_frame) sent_world_field_change_count_ = 0;
+  if (std::exchange(sent_world_field_change_count_, world_fields.get_change_count()) !=
+      world_fields.get_change_count())
+    frame.set_world_fields(world_fields.get_encoding());
   positions_.forget_reached_positions();
   view_.write_frame(scratch.workspace, plan, character, *viewpoint_, frame);
   if (plan.is_first_frame && !is_resumed_ && !context_.feeds.world.has_private_state(character))

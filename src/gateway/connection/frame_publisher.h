@@ -73,6 +73,7 @@ class FramePublisher {
   const Object* viewpoint_ = nullptr;  // Likewise: the character, or the one that it spectates.
   std::uint64_t view_phase_ = 0;       // Sessions of equal phase get outer tiers in the same slots.
   Slot early_slot_{};                  // Of the latest early round that has served the session.
+  std::uint64_t sent_world_field_change_count_ = 0;
   std::uint64_t sent_definition_change_count_ = 0;
   std::uint32_t sent_clock_rate_permille_ = 0;
   ViewSubscription subscription_;

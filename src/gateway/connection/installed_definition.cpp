@@ -9,6 +9,7 @@ bool InstalledDefinition::install_definition(const proto::WorldDefinition& full_
   proto::WorldDefinition message = make_client_definition(full_definition);
   if (is_installed() && message_.SerializeAsString() == message.SerializeAsString()) return false;
   message_ = std::move(message);
+  world_fields_.install_definition(message_);
   is_allowlist_required_ = gateway::is_allowlist_required(message_);
   terrain_ = game::Terrain(message_, levels_);
   policy_ = ViewPolicy(message_);

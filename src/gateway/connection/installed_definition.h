@@ -2,6 +2,7 @@
 #pragma once
 
 #include "game/space/terrain.h"
+#include "gateway/connection/client_world_fields.h"
 #include "gateway/view/view_policy.h"
 
 namespace nimbara::gateway {
@@ -20,9 +21,12 @@ class InstalledDefinition {
   [[nodiscard]] const game::Terrain& get_terrain() const { return terrain_; }
   [[nodiscard]] const ViewPolicy& get_policy() const { return policy_; }
   [[nodiscard]] bool is_allowlist_required() const { return is_allowlist_required_; }
+  [[nodiscard]] ClientWorldFields& get_world_fields() { return world_fields_; }
+  [[nodiscard]] const ClientWorldFields& get_world_fields() const { return world_fields_; }
 
  private:
   std::uint64_t change_count_ = 0;
+  ClientWorldFields world_fields_;
   proto::WorldDefinition message_;
   level::LevelSet levels_;
   game::Terrain terrain_{proto::WorldDefinition{}};

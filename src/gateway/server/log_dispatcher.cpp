@@ -23,6 +23,8 @@ void LogDispatcher::handle_message(ShardFeed& feed, ConnectionId connection,
   if (message->has_move_deadline()) feed.input_schedule.add_deadline(message->move_deadline());
   if (message->has_account_reply()) handle_account_reply(message->account_reply());
   for (const proto::Input& login : message->inputs().inputs()) handle_refused_login(login);
+  if (message->has_world_fields())
+    context_.definition.get_world_fields().merge_fields(message->world_fields());
   if (message->has_gateway_directory())
     context_.load.advisor.install_directory(message->gateway_directory());
   if (message->has_trail_reply())

@@ -205,6 +205,10 @@ void SessionTable::attach_session(ConnectionId connection, const proto::Attach& 
   attached.set_world_time_us(proposer_.get_world_time_us());
   *attached.mutable_restrictions() = restrictions_;
   peers_.send(connection, reply);
+  if (!metadata.world_fields.is_empty()) {
+    *reply.mutable_world_fields() = metadata.world_fields.to_proto();
+    peers_.send(connection, reply);
+  }
   if (!get_quarantine().entries().empty()) send_quarantine(connection);
 
   new_attachments_.push_back(session);

@@ -11,6 +11,7 @@ constexpr int max_slice_object_count = 512;
 constexpr int max_slice_id_count = 128;
 constexpr Duration slice_interval = 5ms;
 constexpr int max_unapplied_record_count = 4;
+constexpr std::uint64_t max_counted_object_count = 10'000;
 
 }  // namespace
 
@@ -38,6 +39,25 @@ Instant IndexFiller::poll(Instant now) {
   return next_slice_time_;
 }
 
+void IndexFiller::describe_pending_indexes(proto::Status& status) const {
+  for (const auto& [encoding, index] : authority_.get_state().indexes.get_indexes()) {
+    if (index.is_ready()) continue;
+    proto::Status::PendingIndex& pending = *status.add_pending_indexes();
+    pending.set_shard(authority_.get_metadata().definition->shard());
+    pending.set_type_name(index.schema.type_name());
+    for (const proto::FieldDefinition& field : index.schema.fields())
+      pending.add_field_names(field.name());
+    if (!index.is_complete) pending.set_filled_percent(scan_ ? scan_->get_examined_percent() : 99);
+    index.keys.visit_keys(outdated_key_prefix, make_prefix_end(outdated_key_prefix),
+                          /*is_descending=*/false, [&](const std::string& key) {
+                            if (pending.outdated_object() == 0)
+                              pending.set_outdated_object(to_number(read_key_id(key)));
+                            pending.set_outdated_object_count(pending.outdated_object_count() + 1);
+                            return pending.outdated_object_count() < max_counted_object_count;
+                          });
+  }
+}
+
 IndexScan::IndexScan(const AuthorityState& state)
     : store_(state.store),
       definition_version_(state.metadata.definition->version()),
@@ -49,6 +69,15 @@ IndexScan::IndexScan(const AuthorityState& state)
   for (const Object& object : store_.get_elements()) {
     if (object.id != ObjectId{} && object.is_root()) remaining_live_ids_.push_back(object.id);
   }
+  total_count_ = remaining_live_ids_.size() + remaining_groups_.size() +
+                 records_.get_pages().get_entry_count();
+}
+
+std::uint32_t IndexScan::get_examined_percent() const {
+  const std::size_t remaining_count = remaining_live_ids_.size() + remaining_groups_.size() +
+                                      records_.get_pages().get_entry_count() -
+                                      examined_record_count_;
+  return 100 * (total_count_ - remaining_count) / (total_count_ + 1);
 }
 
 proto::FillIndexes IndexScan::examine_slice() {
@@ -76,6 +105,7 @@ proto::FillIndexes IndexScan::examine_slice() {
   records_.visit_records(next_record_id_, [&](const Object& record) {
     next_record_id_ = record.id;
     has_capacity() ? examine_object(record) : fill.set_is_last(false);
+    if (fill.is_last()) ++examined_record_count_;
     return fill.is_last();
   });
   return fill;

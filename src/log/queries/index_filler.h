@@ -2,6 +2,7 @@
 #pragma once
 
 #include "log/pipeline/record_proposer.h"
+#include "protocol/peer.pb.h"
 
 namespace nimbara::shard {
 
@@ -12,6 +13,8 @@ class IndexScan {
   explicit IndexScan(const AuthorityState& state);
 
   [[nodiscard]] proto::FillIndexes examine_slice();
+  // Stays below 100.
+  [[nodiscard]] std::uint32_t get_examined_percent() const;
 
  private:
   const ObjectStore& store_;
@@ -22,6 +25,9 @@ class IndexScan {
   std::vector<std::string_view> remaining_groups_ = groups_.collect_groups();
   RecordTable records_;
   ObjectId next_record_id_{};
+  // Of the roots, each dormant group counting as one.
+  std::size_t total_count_ = 0;
+  std::size_t examined_record_count_ = 0;
 };
 
 // Lives for one leadership. The next leader starts anew.
@@ -32,6 +38,7 @@ class IndexFiller {
 
   void handle_applied(const proto::Record& record);
   [[nodiscard]] Instant poll(Instant now);
+  void describe_pending_indexes(proto::Status& status) const;
 
  private:
   const Authority& authority_;

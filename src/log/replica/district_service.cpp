@@ -24,6 +24,7 @@ DistrictService::DistrictService(Environment& environment, const Authority& auth
       slots_(authority, peers, proposer),
       slot_reporter_(authority, links_, router, slots_),
       relay_(authority, events, links_),
+      world_fields_(authority, peers, sessions, links_, proposer),
       imports_(authority, peers, links_, proposer),
       queries_(environment, authority, sessions, links_, proposer),
       filler_(authority, proposer),
@@ -56,6 +57,7 @@ void DistrictService::handle_shard_message(ConnectionId connection, const std::s
 
 void DistrictService::handle_disconnect(ConnectionId connection) {
   pool_.handle_disconnect(connection);
+  world_fields_.handle_disconnect(connection);
 }
 
 void DistrictService::handle_link_message(ConnectionId connection, std::string_view bytes) {
@@ -99,6 +101,7 @@ void DistrictService::subscribe_components(RecordSubscribers& subscribers) {
   subscribers.subscribe(accounting, queries_);
   subscribers.subscribe(accounting, slot_reporter_, {Record::kSessionRecord});
   subscribers.subscribe(accounting, filler_, {Record::kFillIndexes});
+  subscribers.subscribe(before_grants, world_fields_);
   subscribers.subscribe(after_grants, imports_, {Record::kImportEntries});
   subscribers.subscribe(after_grants, definitions_);
   subscribers.subscribe(after_grants, keys_, {Record::kObserveShard});
@@ -118,7 +121,8 @@ Instant DistrictService::poll() {
                 migrations_.poll(now), queries_.poll(now)});
   if (get_shard_count(*authority_.get_metadata().definition) == 1) return local_deadline;
   relay_.poll();
-  const Instant deadline = std::min({outbox_.poll(now), pool_.poll(), definitions_.poll(now)});
+  const Instant deadline =
+      std::min({outbox_.poll(now), pool_.poll(), definitions_.poll(now), world_fields_.poll(now)});
   return std::min({local_deadline, deadline, links_.poll()});
 }
 
@@ -129,6 +133,8 @@ void DistrictService::handle_shard_request(ConnectionId connection, proto::Shard
     imports_.handle_import(connection, std::move(*request.mutable_import_entries()));
   } else if (request.has_events()) {
     relay_.handle_batch(request.events());
+  } else if (request.has_world_fields()) {
+    world_fields_.handle_fields(request.world_fields());
   } else if (request.has_restrictions()) {
     restrictions_.handle_restrictions(source, request.restrictions(), environment_.get_time());
   } else if (request.has_slot_query()) {

@@ -12,6 +12,7 @@
 #include "log/districts/restriction_relay.h"
 #include "log/districts/target_locator.h"
 #include "log/districts/target_resolver.h"
+#include "log/districts/world_field_relay.h"
 #include "log/peers/request.h"
 #include "log/pipeline/record_subscribers.h"
 #include "log/queries/index_filler.h"
@@ -47,6 +48,8 @@ class DistrictService {
   [[nodiscard]] RestrictionRelay& get_restriction_relay() { return restrictions_; }
   [[nodiscard]] SlotAllocator& get_slots() { return slots_; }
   [[nodiscard]] const SlotAllocator& get_slots() const { return slots_; }
+  [[nodiscard]] WorldFieldRelay& get_world_field_relay() { return world_fields_; }
+  [[nodiscard]] const IndexFiller& get_index_filler() const { return filler_; }
   [[nodiscard]] TargetLocator& get_locator() { return locator_; }
   [[nodiscard]] const TargetLocator& get_locator() const { return locator_; }
 
@@ -69,6 +72,7 @@ class DistrictService {
   SlotAllocator slots_;
   SlotReporter slot_reporter_;
   EventRelay relay_;
+  WorldFieldRelay world_fields_;
   RestrictionRelay restrictions_{authority_, links_};
   ImportReceiver imports_;
   QueryService queries_;

@@ -155,6 +155,7 @@ void LeaderService::handle_heartbeat(const Request& request) {
   const proto::Heartbeat& heartbeat = request.message.heartbeat();
   const SessionId session = sessions_.get_session(connection);
   coordinator_.handle_heartbeat(session, heartbeat);
+  profiles_.handle_heartbeat(session, heartbeat);
   router_.publish_link(session);
   const bool lacks_shard = std::ranges::any_of(heartbeat.silent_shards(), [&](std::uint32_t shard) {
     return districts_.get_links().check_responsiveness(ShardId{shard});

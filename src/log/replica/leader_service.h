@@ -6,6 +6,7 @@
 #include "log/control/gateway_lag_monitor.h"
 #include "log/control/growth_monitor.h"
 #include "log/control/message_dispatcher.h"
+#include "log/control/profile_table.h"
 #include "log/directory/account_registry.h"
 #include "log/directory/gateway_registry.h"
 #include "log/pipeline/input_router.h"
@@ -46,6 +47,7 @@ class LeaderService {
 
   [[nodiscard]] const coordinator::Coordinator& get_coordinator() const { return coordinator_; }
   [[nodiscard]] DistrictService& get_districts() { return districts_; }
+  [[nodiscard]] const DistrictService& get_districts() const { return districts_; }
   [[nodiscard]] const OutboxSender& get_outbox() const { return districts_.get_outbox(); }
   [[nodiscard]] const TargetLocator& get_locator() const { return districts_.get_locator(); }
   [[nodiscard]] const SlotAllocator& get_slots() const { return districts_.get_slots(); }
@@ -56,6 +58,7 @@ class LeaderService {
   }
   [[nodiscard]] const StageTimers& get_stage_timers() const { return stage_timers_; }
   [[nodiscard]] GatewayLagMonitor& get_lag_monitor() { return lag_monitor_; }
+  [[nodiscard]] const ProfileTable& get_profiles() const { return profiles_; }
 
  private:
   void subscribe_components();
@@ -78,6 +81,7 @@ class LeaderService {
   GatewayLagMonitor lag_monitor_;
   GatewayRegistry gateways_{authority_, peers_, environment_.get_time()};
   StageTimers stage_timers_;
+  ProfileTable profiles_{authority_};
   RecordSubscribers subscribers_;
 };
 

@@ -208,6 +208,8 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
 
   void handle_subscribe(const Request& request) override {
     if (!leader_) return;
+    if (request.role == Role::gateway)
+      leader_->get_districts().get_world_field_relay().add_gateway(request.connection);
     feed_.handle_subscribe(request.connection, request.role,
                            std::move(*request.message.mutable_subscribe()));
   }
@@ -371,6 +373,8 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
                                 1ms);
       leader_->get_locator().add_waits(status);
       leader_->get_slots().describe_slots(status);
+      leader_->get_districts().get_index_filler().describe_pending_indexes(status);
+      if (request.includes_handler_profiles()) leader_->get_profiles().describe_nodes(status);
     }
     events_.describe_events(LogIndex{request.after_event_index()}, status);
     return status;

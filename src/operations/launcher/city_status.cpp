@@ -43,6 +43,7 @@ void add_status(proto::Status& city, const proto::Status& shard) {
   city.mutable_partitions()->MergeFrom(shard.partitions());
   city.mutable_events()->MergeFrom(shard.events());
   city.mutable_slow_machines()->MergeFrom(shard.slow_machines());
+  city.mutable_pending_indexes()->MergeFrom(shard.pending_indexes());
   city.mutable_objects()->MergeFrom(shard.objects());
   city.set_object_count(city.object_count() + shard.object_count());
   city.set_state_change_count(city.state_change_count() + shard.state_change_count());

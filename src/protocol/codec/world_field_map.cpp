@@ -1,5 +1,7 @@
 #include "protocol/codec/world_field_map.h"
 
+#include "protocol/codec/field_values.h"
+
 namespace nimbara {
 
 void WorldFieldMap::merge_field(const proto::WorldField& field) {
@@ -28,6 +30,15 @@ proto::WorldFields WorldFieldMap::to_proto() const {
   proto::WorldFields fields;
   for (const auto& [name, field] : fields_) *fields.add_fields() = field;
   return fields;
+}
+
+proto::Value read_world_field(const proto::FieldDefinition& definition,
+                              const proto::WorldField* field) {
+  proto::Value value;
+  if (field != nullptr && value.ParseFromString(field->value()) &&
+      convert_to_field_type(definition, value))
+    return value;
+  return get_implicit_value(definition);
 }
 
 }  // namespace nimbara

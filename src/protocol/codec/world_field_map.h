@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "protocol/content.pb.h"
 #include "protocol/record.pb.h"
 
 namespace nimbara {
@@ -30,5 +31,9 @@ class WorldFieldMap {
   std::map<std::string, proto::WorldField, std::less<>> fields_;
   std::uint64_t change_count_ = 0;
 };
+
+// Returns the default if `field` is null, or lacks a value of the present type.
+[[nodiscard]] proto::Value read_world_field(const proto::FieldDefinition& definition,
+                                            const proto::WorldField* field);
 
 }  // namespace nimbara

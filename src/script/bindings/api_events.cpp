@@ -1,6 +1,7 @@
-// The functions for messages, events and timers.
+// The functions for messages, events, world fields and timers.
 #include <fmt/core.h>
 
+#include "game/transaction/world_fields.h"
 #include "protocol/codec/conversions.h"
 #include "script/bindings/api.h"
 
@@ -77,6 +78,28 @@ int emit_event(lua_State* state, Invocation& invocation) {
   return 0;
 }
 
+const proto::FieldDefinition& read_world_field_name(lua_State* state, Invocation& invocation) {
+  const std::string name = read_name(state, 1);
+  const auto& fields = invocation.get_transaction().get_content().get_message().world_fields();
+  const auto field = std::ranges::find(fields, name, &proto::FieldDefinition::name);
+  if (field == fields.end())
+    raise_error(state, fmt::format("[world_fields] has no field '{}'", name));
+  return *field;
+}
+
+int get_world_field(lua_State* state, Invocation& invocation) {
+  push_value(state, game::get_world_field(invocation.get_transaction(),
+                                          read_world_field_name(state, invocation)));
+  return 1;
+}
+
+int set_world_field(lua_State* state, Invocation& invocation) {
+  lua_settop(state, 2);
+  const proto::FieldDefinition& field = read_world_field_name(state, invocation);
+  game::set_world_field(invocation.get_transaction(), field, read_field_value(state, field, 2));
+  return 0;
+}
+
 int get_time(lua_State* state, Invocation& invocation) {
   lua_pushnumber(state, to_seconds(invocation.get_host().get_wall_time().time_since_epoch()));
   return 1;
@@ -135,9 +158,14 @@ int cancel_timer(lua_State* state, Invocation& invocation) {
 
 void open_event_functions(lua_State* state) {
   const luaL_Reg functions[] = {
-      {"send_message", bind<send_message>}, {"emit_event", bind<emit_event>},
-      {"get_time", bind<get_time>},         {"set_timer", bind<set_timer>},
-      {"cancel_timer", bind<cancel_timer>}, {},
+      {"send_message", bind<send_message>},
+      {"emit_event", bind<emit_event>},
+      {"get_time", bind<get_time>},
+      {"set_timer", bind<set_timer>},
+      {"cancel_timer", bind<cancel_timer>},
+      {"get_world_field", bind<get_world_field>},
+      {"set_world_field", bind<set_world_field>},
+      {},
   };
   luaL_setfuncs(state, functions, 0);
 }

@@ -181,8 +181,7 @@ void Invocation::attempt_call(const std::function<bool()>& call) {
 
 void Invocation::roll_back(game::Transaction::Savepoint savepoint) {
   const game::Transaction::Savepoint current = transaction_.get_savepoint();
-  if (current.operation_count != savepoint.operation_count ||
-      current.event_count != savepoint.event_count) {
+  if (current != savepoint) {
     sandbox_.charge(operation_cost * current.operation_count);
     // The script may still have references to the objects that the call created.
     transaction_.reserve_used_ids();

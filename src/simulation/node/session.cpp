@@ -37,6 +37,7 @@ void Session::suspend() {
 void Session::resume(const proto::Attached& attached) {
   context_.outbox.resume(Sequence{attached.last_sequence()});
   context_.restrictions = attached.restrictions();
+  context_.profiler.repeat_profiles();
   grants_.discard_partial_group();
   arriving_moves_.clear();
   if (attached.has_definition()) handle_definition(attached.definition());
@@ -48,6 +49,7 @@ void Session::handle_message(proto::FromReplica& message) {
   // Steps don't wait for the backlog.
   context_.outbox.raise_saved_sequence(
       Sequence{std::max(message.saved().sequence(), message.heartbeat_reply().saved_sequence())});
+  context_.world_fields.merge_fields(message.world_fields());
   inbox_.receive_message(message);
 }
 

@@ -35,6 +35,9 @@ class Session {
   [[nodiscard]] bool is_loading() const;
   void add_loads(proto::Heartbeat& heartbeat) const;
   void add_edit_progress(proto::Heartbeat& heartbeat) const;
+  void add_handler_profiles(proto::Heartbeat& heartbeat) {
+    context_.profiler.add_changed_profiles(heartbeat);
+  }
   // Subscribes to the doors that the characters may reach soon.
   void request_doors();
 

@@ -320,6 +320,7 @@ void SimulationNode::send_heartbeat(Instant now) {
   heartbeat.set_is_loading(session_->is_loading());
   session_->add_loads(heartbeat);
   session_->add_edit_progress(heartbeat);
+  session_->add_handler_profiles(heartbeat);
   shard_->ghost_feed.add_silent_shards(heartbeat);
   shard_->link.send(message);
 }

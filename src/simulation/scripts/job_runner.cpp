@@ -143,8 +143,10 @@ JobResult JobRunner::run_job(JobType type, ScriptJob& job, const Handler& handle
   const ObjectId root = job.get_pin().root;
   std::ranges::copy(job.get_pin().parties, std::back_inserter(parties));
   script::Outcome outcome;
+  std::string handler_name;
   const auto rule = [&](game::Transaction& transaction) {
     outcome = handler(transaction, job);
+    handler_name = transaction.get_record().handler();
     request_prerequisites(job, transaction, outcome);
     if (outcome.must_rerun || outcome.is_postponed) throw game::Refusal{};
   };
@@ -175,7 +177,9 @@ JobResult JobRunner::run_job(JobType type, ScriptJob& job, const Handler& handle
   if (!outcome.get_failure_message().empty())
     context_.scripts.report_error(outcome.get_failure_message(), start_time);
   context_.environment.record_script_instructions(outcome.instruction_count);
-  costs_.add_duration(root, record_spent_time(start_time));
+  const Duration duration = record_spent_time(start_time);
+  costs_.add_duration(root, duration);
+  if (!handler_name.empty()) context_.profiler.record_run(handler_name, duration, outcome);
   return result;
 }
 

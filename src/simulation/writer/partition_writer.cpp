@@ -198,6 +198,7 @@ game::Transaction PartitionWriter::begin_transaction(ObjectId actor, const char*
                                 to_microseconds(context_.get_world_time()), actor);
   transaction.get_record().set_action(name);
   transaction.set_restrictions(context_.restrictions);
+  transaction.set_world_fields(context_.world_fields);
   transaction.set_obstacles(obstacles_);
   return transaction;
 }
@@ -233,12 +234,17 @@ void PartitionWriter::commit_transaction(game::Transaction& transaction) {
     store_.erase_message(touched.id);
   }
   transaction_byte_count_ += transaction.get_record().ByteSizeLong();
+  // The session's other partitions read them at once, so their later records must follow this one.
+  const bool has_world_fields = !transaction.get_record().world_fields().empty();
+  for (const proto::WorldField& field : transaction.get_record().world_fields())
+    context_.world_fields.merge_field(field);
   *batch_.add_transactions() = std::move(transaction.get_record());
   if (!distant_ids.empty() && !is_bug_planted("teleport_without_seal")) {
     transaction_byte_count_ = 0;  // So that the transactions that prepare the seal join this batch.
     seal_roots_(distant_ids);
   }
-  if (transaction_byte_count_ > max_unsent_transaction_byte_count) flush_transactions();
+  if (has_world_fields || transaction_byte_count_ > max_unsent_transaction_byte_count)
+    flush_transactions();
 }
 
 MessageId PartitionWriter::find_open_loan(ObjectId root) const {

@@ -4,7 +4,9 @@
 #include "core/planted_bugs.h"
 #include "game/space/terrain.h"
 #include "game/transaction/content.h"
+#include "protocol/codec/world_field_map.h"
 #include "simulation/clock/world_clock.h"
+#include "simulation/writer/handler_profiler.h"
 #include "simulation/writer/outbox.h"
 #include "simulation/writer/script_library.h"
 
@@ -34,6 +36,8 @@ struct SessionContext {
   Duration step_duration = Duration{1s} / std::max(1U, definition.tick_hz());
   proto::PartitionMap map;
   proto::GrowthRestrictions restrictions;
+  WorldFieldMap world_fields;  // The saved ones, and those of the records in `outbox`.
+  HandlerProfiler profiler;
   std::uint32_t last_counter = 0;  // Of object and message ids.
   // The log accepts ids only in ascending order, so at most one partition has unsent new ids.
   PartitionWriter* writer_with_unsent_ids = nullptr;

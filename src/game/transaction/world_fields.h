@@ -1,0 +1,14 @@
+// The world fields, as a transaction reads and assigns them.
+#pragma once
+
+#include "game/transaction/transaction.h"
+
+namespace nimbara::game {
+
+[[nodiscard]] proto::Value get_world_field(const Transaction& transaction,
+                                           const proto::FieldDefinition& field);
+// `value` has the field's type, or is nil for its default. Throws Refusal.
+void set_world_field(Transaction& transaction, const proto::FieldDefinition& field,
+                     const proto::Value& value);
+
+}  // namespace nimbara::game

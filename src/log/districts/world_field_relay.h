@@ -1,0 +1,46 @@
+// Passes the saved world fields to the shard's nodes and gateways, and through shard 0 to the other
+// shards, which save them too.
+#pragma once
+
+#include "log/peers/shard_links.h"
+#include "log/pipeline/session_table.h"
+
+namespace nimbara::shard {
+
+// Lives for one leadership. SessionTable sends the fields to a node that attaches.
+class WorldFieldRelay {
+ public:
+  WorldFieldRelay(const Authority& authority, PeerTable& peers, SessionTable& sessions,
+                  ShardLinks& links, RecordProposer& proposer)
+      : authority_(authority),
+        peers_(peers),
+        sessions_(sessions),
+        links_(links),
+        proposer_(proposer) {}
+
+  // Sends the fields now, and after each change.
+  void add_gateway(ConnectionId connection);
+  void handle_disconnect(ConnectionId connection) { gateways_.erase(connection); }
+  // For the fields of another shard.
+  void handle_fields(const proto::WorldFields& fields);
+  void handle_applied();
+  // Only for a city with several shards.
+  [[nodiscard]] Instant poll(Instant now);
+
+ private:
+  [[nodiscard]] const WorldFieldMap& get_fields() const {
+    return authority_.get_metadata().world_fields;
+  }
+
+  const Authority& authority_;
+  PeerTable& peers_;
+  SessionTable& sessions_;
+  ShardLinks& links_;
+  RecordProposer& proposer_;
+  std::set<ConnectionId> gateways_;
+  WorldFieldMap proposed_fields_;
+  std::uint64_t sent_change_count_ = get_fields().get_change_count();
+  Instant relay_time_;
+};
+
+}  // namespace nimbara::shard
