@@ -57,6 +57,11 @@ void KeyChecker::finish_key_claim(const proto::Operation::FinishKeyClaim& finish
   if (!key.empty()) data.set_unique_key(key);
 }
 
+void KeyChecker::release_key(std::uint64_t id) {
+  editor_.edit_object(id).data.clear_unique_key();
+  send_claim_notice(/*claim=*/0, id, {}, /*releases_key=*/true);
+}
+
 void KeyChecker::cancel_key_claims(std::uint64_t deleted_id) {
   const proto::ObjectData& data = editor_.edit_object(deleted_id).data;
   for (const proto::KeyClaim& claim : data.key_claims()) {
@@ -77,6 +82,7 @@ void KeyChecker::send_claim_notice(std::uint64_t claim, std::uint64_t claimant,
 
 void KeyChecker::receive_claim_notice(const proto::KeyClaimNotice& notice) {
   if (notice.releases_key()) state_.shard->remote_keys.erase(ObjectId{notice.object()});
+  if (notice.claim() == 0) return;
   const auto [entry, is_first] = state_.shard->open_key_claims.insert(notice.claim());
   auto& contested = state_.shard->contested_key_claims;
   if (!is_first) {

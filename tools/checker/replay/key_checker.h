@@ -16,6 +16,7 @@ class KeyChecker {
 
   void claim_key(const proto::ClaimKey& claim);
   void begin_key_claim(const proto::Operation::BeginKeyClaim& begin);
+  void release_key(std::uint64_t id);
   void finish_key_claim(const proto::Operation::FinishKeyClaim& finish);
   void cancel_key_claims(std::uint64_t deleted_id);
   void receive_claim_notice(const proto::KeyClaimNotice& notice);

@@ -96,6 +96,8 @@ void TransactionApplier::apply_operation(const proto::Operation& operation) {
       return keys_.begin_key_claim(operation.begin_key_claim());
     case proto::Operation::kFinishKeyClaim:
       return keys_.finish_key_claim(operation.finish_key_claim());
+    case proto::Operation::kReleaseKey:
+      return keys_.release_key(operation.release_key().object());
     case proto::Operation::kRecordResult:
       return record_result(operation.record_result());
     default:
