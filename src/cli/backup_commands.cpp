@@ -55,6 +55,25 @@ void print_losses(const backup::RestoreLosses& losses) {
   std::cout << std::flush;
 }
 
+// No backup knows the erasures that follow it.
+history::ErasureList read_erasures(const RestoreArguments& arguments) {
+  const std::filesystem::path file = history::get_erasure_file(
+      std::filesystem::is_directory(arguments.source) ? arguments.source
+                                                      : arguments.source.parent_path());
+  if (!arguments.is_from_replicas && !std::filesystem::exists(file) &&
+      arguments.erasure_file.empty() && !arguments.omits_erasures) {
+    throw std::runtime_error(
+        fmt::format("{} does not exist, so the restore would bring back the data of any user who "
+                    "was erased after the "
+                    "backup. Pass the cluster directory's list with --erasures, or confirm with "
+                    "--without-erasures",
+                    file.string()));
+  }
+  history::ErasureList list = history::read_erasure_list(file);
+  list.merge(history::read_erasure_list(arguments.erasure_file));
+  return list;
+}
+
 }  // namespace
 
 void run_backup(const BackupArguments& arguments) {
@@ -73,6 +92,11 @@ void run_backup(const BackupArguments& arguments) {
   }
   options.history_database =
       history::get_database_file(history::get_history_directory(arguments.cluster.directory));
+  if (const auto file = history::get_erasure_file(arguments.cluster.directory);
+      std::filesystem::exists(file) || std::filesystem::exists(options.console_database) ||
+      arguments.cluster.access.replica_addresses.empty()) {
+    options.erasure_file = file;
+  }
   options.omits_history = arguments.omits_history;
   if (arguments.is_continuous) options.continuous = arguments.continuous;
   const std::int64_t time_us = backup::run_backup(options);
@@ -110,7 +134,8 @@ void run_restore(const RestoreArguments& arguments) {
                  deployment.deployment.shard_count = shard_count;
                  return make_deployment(deployment);
                },
-               arguments.lifts_later_bans, check_interruption, print_losses});
+               arguments.lifts_later_bans, check_interruption, print_losses,
+               [&] { return read_erasures(arguments); }});
   std::cout << fmt::format("Restored the city as of {}\n", history::format_time(result.time_us));
   for (std::size_t shard = 0; shard < result.indexes.size(); ++shard) {
     std::cout << fmt::format("  shard {}: log index {}\n", shard, to_number(result.indexes[shard]));
@@ -131,6 +156,12 @@ void run_restore(const RestoreArguments& arguments) {
       std::cout << fmt::format("{} the later removal of {} from the allowlist\n", verb,
                                make_printable(key));
     }
+  }
+  if (!arguments.is_from_replicas && arguments.erasure_file.empty()) {
+    std::cout << fmt::format(
+        "Erased characters: {}. Erasures after the last backup to this directory are known only "
+        "with --erasures.\n",
+        result.erased_character_count);
   }
   print_restored_members(result, arguments.directory);
   if (result.history_gap_count != 0) {

@@ -50,6 +50,8 @@ struct RestoreArguments : DeploymentArguments {
   std::filesystem::path directory;
   std::optional<std::int64_t> time_us;
   bool lifts_later_bans = false;
+  std::filesystem::path erasure_file;
+  bool omits_erasures = false;
   bool is_from_replicas = false;  // `source` is a cluster directory.
 };
 

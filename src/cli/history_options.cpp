@@ -121,6 +121,12 @@ void add_restore_command(CLI::App& app) {
       .add_flag("--from-replicas", arguments.is_from_replicas,
                 "Read the stopped replicas of a cluster directory instead of a backup")
       ->excludes("--at");
+  parser
+      .add_option("--erasures", arguments.erasure_file,
+                  "A newer erasures.txt than the one beside the backup")
+      ->check(CLI::ExistingFile);
+  parser.add_flag("--without-erasures", arguments.omits_erasures,
+                  "Restore although the backup has no erasures.txt beside it");
   add_deployment_options(parser, arguments);
 }
 

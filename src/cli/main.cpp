@@ -16,6 +16,7 @@ void add_commands(CLI::App& app) {
   add_machine_commands(app);
   add_history_commands(app);
   add_import_command(app);
+  add_export_command(app);
   add_staff_commands(app);
   add_bench_commands(app);
 }

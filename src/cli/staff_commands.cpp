@@ -163,7 +163,7 @@ std::string format_cell(const json& value) {
 std::string format_list(const json& elements) {
   std::vector<std::string> columns;
   for (const char* column : {"id", "time", "staff_name", "command", "result", "arguments", "kind",
-                             "account", "character", "key", "name", "status", "position"}) {
+                             "type", "account", "character", "key", "name", "status", "position"}) {
     const auto has_column = [&](const json& element) { return element.contains(column); };
     if (std::any_of(elements.begin(), elements.end(), has_column)) columns.emplace_back(column);
   }

@@ -81,6 +81,20 @@ proto::Field& add_field(Field::Visibility visibility, StateSections& state) {
   return *state.server_state.add_fields();
 }
 
+void read_personal_subject(Section& definition, proto::Kind kind, Field& field) {
+  const bool is_personal = definition.read_boolean("is_personal").value_or(false);
+  if (const auto name = definition.read_text("personal_to", max_unique_key_byte_count);
+      name && !name->empty()) {
+    field.set_personal_to(*name);
+  } else if (is_personal && (kind == proto::KIND_PLAYER_CHARACTER || kind == proto::KIND_ITEM)) {
+    field.set_personal_to("");
+  } else if (is_personal || name) {
+    definition.report(
+        "personal_to",
+        "expected the name of the object field with the character whom this field concerns");
+  }
+}
+
 }  // namespace
 
 Field read_field_definition(Section& definition, std::size_t max_byte_count) {
@@ -113,7 +127,20 @@ void read_field_definitions(Section& section, proto::TypeDefinition& type) {
         read_field_definition(definition, game::max_field_byte_count);
     field.set_visibility(static_cast<Field::Visibility>(
         definition.read_choice("visibility", "visibility", visibility_names).value_or(0)));
+    read_personal_subject(definition, type.kind(), field);
   });
+}
+
+void check_personal_subjects(Section& section, const proto::TypeDefinition& type) {
+  for (const Field& field : type.fields()) {
+    const auto subject = std::ranges::find(type.fields(), field.personal_to(), &Field::name);
+    if (field.personal_to().empty() ||
+        (subject != type.fields().end() && subject->type() == Field::TYPE_OBJECT))
+      continue;
+    section.report("fields",
+                   fmt::format("personal_to of {} is \"{}\"; expected a field of type \"object\"",
+                               field.name(), field.personal_to()));
+  }
 }
 
 void read_field_values(Section& section, const proto::TypeDefinition& type, StateSections& state,

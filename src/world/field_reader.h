@@ -25,4 +25,7 @@ void read_field_definitions(Section& section, proto::TypeDefinition& type);
 void read_field_values(Section& section, const proto::TypeDefinition& type, StateSections& state,
                        const ReferenceReader& read_reference);
 
+// Call it once `type` has the fields of all files.
+void check_personal_subjects(Section& section, const proto::TypeDefinition& type);
+
 }  // namespace nimbara::world

@@ -113,6 +113,7 @@ proto::TypeDefinition ObjectReader::read_type(TypeSections& sections) {
     read_movement_limits(section, type);
   read_properties(section, type.kind(), *type.mutable_public_state());
   for (Section& part : sections) read_field_definitions(part, type);
+  check_personal_subjects(section, type);
   for (Section& part : sections) {
     read_index_definitions(part, type);
     part.report_unknown_keys();

@@ -17,7 +17,10 @@ nimbara.on_message("text", function(player, message)
   player.fields.stored_text_count = player.fields.stored_text_count + 1
   local from, to, text = message.arguments.from, message.arguments.to, message.arguments.text
   nimbara.create_object("stored_text", {
-    fields = {conversation = name_conversation(from, to), from = from, to = to, text = text, time = nimbara.get_time()},
+    fields = {
+      conversation = name_conversation(from, to), from = from, to = to, sender = message.arguments.sender,
+      text = text, time = nimbara.get_time(),
+    },
   })
 end)
 

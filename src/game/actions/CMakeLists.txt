@@ -1,2 +1,2 @@
 nimbara_add_library(game_actions nimbara_core nimbara_game_items nimbara_game_space
-  nimbara_game_transaction nimbara_protocol)
+  nimbara_game_transaction nimbara_index nimbara_protocol)

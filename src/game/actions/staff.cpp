@@ -2,6 +2,7 @@
 
 #include "game/actions/chat.h"
 #include "game/actions/coupling.h"
+#include "game/actions/erasure.h"
 #include "game/actions/health.h"
 #include "game/actions/item_actions.h"
 #include "game/actions/login.h"
@@ -205,9 +206,9 @@ bool needs_target(const Command& command, ObjectId target) {
 void issue_command(Transaction& transaction, const Command& command, ObjectId target,
                    proto::Kind target_kind) {
   validate_command(transaction, command, target);
-  require(
-      target == ObjectId{} || command.has_restore() || target_kind == proto::KIND_PLAYER_CHARACTER,
-      proto::RESULT_WRONG_KIND);
+  require(target == ObjectId{} || command.has_restore() || command.has_erase() ||
+              target_kind == proto::KIND_PLAYER_CHARACTER,
+          proto::RESULT_WRONG_KIND);
   Staff staff;
   *staff.mutable_command() = command;
   staff.mutable_command()->DiscardUnknownFields();
@@ -245,7 +246,8 @@ void execute_command(Transaction& transaction, const Staff& staff) {
       (command.has_ban() || command.has_unban() || command.has_allowlist())) {
     return send_staff_message(transaction, first_character, staff);
   }
-  apply_to_character(transaction, staff.command());
+  command.has_erase() ? erase_personal_data(transaction, command.erase())
+                      : apply_to_character(transaction, command);
   emit_outcome(transaction, staff, proto::RESULT_OK);
 }
 

@@ -14,6 +14,7 @@
 #include "operations/backup/history_order.h"
 #include "operations/history/database/time_text.h"
 #include "operations/history/follower/follower_process.h"
+#include "operations/history/service/erasure_list.h"
 #include "protocol/codec/districts.h"
 #include "storage/encoding.h"
 #include "storage/files.h"
@@ -390,12 +391,24 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
     spdlog::error("{}; the next file has no members, staff log or idempotency keys", result.error);
   }
 
+  // Neither must a damaged erasure list.
+  void copy_erasures() const try {
+    if (options_.erasure_file.empty()) return;
+    history::extend_erasure_list(
+        history::get_erasure_file(options_.continuous ? output_ : output_.parent_path()),
+        history::read_erasure_list(options_.erasure_file));
+  } catch (const std::runtime_error& error) {
+    if (!options_.continuous) throw;
+    spdlog::error("{}; the backup's erasure list is outdated", error.what());
+  }
+
   void commit_file(OpenFile& file) {
     const bool is_full = file.manifest.is_full();
     const bool is_order_continued =
         (is_full ? full_order_ : increment_order_)->export_order(file.writer);
     needs_new_history_ = !is_order_continued || (needs_new_history_ && !is_full);
     export_console(file);
+    copy_erasures();
     file.writer.commit(file.manifest, options_.continuous ? make_next_path() : output_);
     saved_time_us_ = file.complete_time_us;
     if (!is_full || !options_.continuous) return;

@@ -21,8 +21,9 @@ struct BackupOptions {
   net::Credentials credentials;                // An administrator's.
   std::filesystem::path history_database;      // Included whenever that file exists.
   std::filesystem::path console_database;      // Likewise.
-  bool omits_history = false;                  // Saves only the sequences of its new entries.
-  std::filesystem::path output;                // A new file, or a directory if `continuous`.
+  std::filesystem::path erasure_file;  // Unless empty, its entries are copied beside `output`.
+  bool omits_history = false;          // Saves only the sequences of its new entries.
+  std::filesystem::path output;        // A new file, or a directory if `continuous`.
   std::optional<ContinuousOptions> continuous;
   Duration timeout = 60s;  // Of each wait for the cluster, unless `continuous`.
 };

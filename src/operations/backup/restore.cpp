@@ -14,9 +14,11 @@
 #include "operations/backup/game_state_repair.h"
 #include "operations/backup/record_times.h"
 #include "operations/backup/replica_reader.h"
-#include "operations/console/database.h"
+#include "operations/backup/state_erasure.h"
+#include "operations/console/operation_log.h"
 #include "operations/history/database/time_text.h"
 #include "operations/history/service/indexer.h"
+#include "protocol/codec/accounts.h"
 #include "storage/posix_file_system.h"
 
 namespace nimbara::backup {
@@ -75,9 +77,12 @@ void register_accounts(const AccessRestrictions& restrictions, history::CityStat
 // The coordinator takes over closed sessions as soon as a simulation node attaches.
 std::string make_restored_state(const history::CityState::Shard& shard, const Authority& directory,
                                 const ShardAddresses& addresses,
-                                const AccessRestrictions& restrictions, std::int64_t cut_time_us) {
+                                const AccessRestrictions& restrictions,
+                                const std::set<ObjectId>& erased_characters,
+                                std::int64_t cut_time_us) {
   proto::ShardState state = shard.authority.take_snapshot().to_packed_proto();
   apply_restrictions(restrictions, directory, cut_time_us, state);
+  erase_personal_data(erased_characters, state);
   for (proto::Session& session : *state.mutable_sessions()) session.set_is_closed(true);
   for (proto::District& district : *state.mutable_definition()->mutable_districts()) {
     const std::vector<std::string>& replicas = addresses.at(district.shard());
@@ -127,6 +132,29 @@ std::vector<console::Member> invalidate_member_tokens(const storage::Path& conso
   return members.list_members();
 }
 
+void purge_databases(const storage::Path& root, const std::set<ObjectId>& characters,
+                     history::Indexer& indexer) {
+  if (characters.empty()) return;
+  if (!indexer.get_writer().purge_file(characters))
+    throw std::runtime_error("another process reads the history of the new cluster");
+  const storage::Path console_directory = console::get_console_directory(root);
+  if (!std::filesystem::exists(console::get_database_file(console_directory))) return;
+  console::OperationLog(console_directory)
+      .erase_personal_data(characters, history::read_erasure_list(history::get_erasure_file(root)));
+}
+
+// The restriction of an account that was erased earlier concerns a new user of that name.
+void drop_erased_accounts(const history::ErasureList& erasures, std::int64_t backup_end_us,
+                          AccessRestrictions& restrictions) {
+  std::erase_if(restrictions, [&](const auto& restriction) {
+    const std::uint32_t checksum = history::compute_account_checksum(
+        parse_account_key(restriction.first).value_or(AccountKey{}).account);
+    return std::ranges::any_of(erasures, [&](const auto& erasure) {
+      return erasure.first.account_checksum == checksum && erasure.second > backup_end_us;
+    });
+  });
+}
+
 // Also sets the indexes and history_gap_count of `result`.
 void write_replicas(storage::FileSystem& file_system, const RestoreOptions& options,
                     const ClusterDirectory& directory, const Deployment& deployment,
@@ -134,18 +162,26 @@ void write_replicas(storage::FileSystem& file_system, const RestoreOptions& opti
                     history::Indexer& indexer, RestoreResult& result) {
   const storage::Path history_directory = history::get_history_directory(directory.get_root());
   const ShardAddresses addresses = deployment.list_shard_addresses();
+  const history::ErasureList erasures = options.read_erasures();
+  history::extend_erasure_list(history::get_erasure_file(directory.get_root()), erasures);
+  indexer.get_writer().apply_erasures(erasures);
+  // Purged characters count too, because the copy of the console's database may be older.
+  const std::set<ObjectId> erased_characters =
+      indexer.get_writer().get_erasure_progress().erased_characters;
   std::random_device device;
   for (ShardId shard{}; to_number(shard) < addresses.size(); shard = get_successor(shard)) {
     if (options.check_interruption) options.check_interruption();
     const LogIndex index = result.indexes.emplace_back(state.get_shard(shard).get_index());
     const std::string bytes =
         make_restored_state(state.get_shard(shard), state.get_shard({}).authority, addresses,
-                            restrictions, result.latest_time_us);
+                            restrictions, erased_characters, result.latest_time_us);
     const std::uint64_t log_id = bootstrap_restored_shard(
         list_initial_replicas(file_system, directory, deployment, shard), index, bytes,
         [&] { return std::uniform_int_distribution<std::uint64_t>()(device); });
     indexer.switch_log(shard, log_id, bytes);
   }
+  purge_databases(directory.get_root(), erased_characters, indexer);
+  result.erased_character_count = erased_characters.size();
   result.history_gap_count =
       history::HistoryReader(history::get_database_file(history_directory)).read_gaps().size();
 }
@@ -176,6 +212,9 @@ RestoreResult write_cluster_data(storage::FileSystem& file_system,
     result.later_restrictions =
         find_later_restrictions(ConsoleImporter(file_system, console_directory), chains, manifest,
                                 state, result.latest_time_us);
+    drop_erased_accounts(options.read_erasures(),
+                         chains.back().files.back().get_manifest().end_time_us(),
+                         result.later_restrictions);
   }
   const AccessRestrictions restrictions =
       options.lifts_later_restrictions ? AccessRestrictions() : result.later_restrictions;
@@ -247,6 +286,7 @@ RestoreResult restore_cluster(const RestoreOptions& options) {
   const std::vector<BackupChain> chains =
       list_chains(file_system, options.source, options.check_interruption);
   const auto chain = select_files(chains, options.time_us);
+  std::ignore = options.read_erasures();  // It may throw, which should precede the replay.
   const Deployment deployment = options.make_deployment(chain.front().get_manifest().shards_size());
   RestoreResult result;
   create_cluster_directory(options.directory, deployment, [&](const ClusterDirectory& directory) {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "operations/backup/later_access.h"
+#include "operations/history/service/erasure_list.h"
 #include "operations/launcher/deployment.h"
 
 namespace nimbara::backup {
@@ -26,6 +27,8 @@ struct RestoreOptions {
   InterruptionCheck check_interruption;
   // Called before any data is written.
   std::function<void(const RestoreLosses&)> report_losses = [](const RestoreLosses&) {};
+  // Called once the source is known to be restorable.
+  std::function<history::ErasureList()> read_erasures = [] { return history::ErasureList(); };
 };
 
 struct RestoreResult {
@@ -33,6 +36,7 @@ struct RestoreResult {
   std::int64_t time_us = 0;         // The cut has the records of every shard up to it.
   std::int64_t latest_time_us = 0;  // Of its latest record.
   std::size_t history_gap_count = 0;
+  std::size_t erased_character_count = 0;
   AccessRestrictions later_restrictions;  // Between RestoreOptions::time_us and the backup's end.
   MemberChanges later_member_changes;     // Likewise.
   std::vector<console::Member> members;   // None has a token.

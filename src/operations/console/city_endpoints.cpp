@@ -67,6 +67,7 @@ HttpResponse search_objects(Backend& backend, const ApiRequest& request) {
       ids.push_back(character.id);
     }
   }
+  std::ranges::copy(backend.city.list_roots_of_type(text, limit), std::back_inserter(ids));
   json objects = json::array();
   std::set<ObjectId> listed_ids;
   const history::ServiceStatus status = backend.history.get_status();
@@ -168,7 +169,7 @@ std::vector<Endpoint> list_city_endpoints() {
        query,
        viewer,
        "Find players and objects",
-       {make_text("text", "An id, or a part of an account, a key or an online name",
+       {make_text("text", "An id, a type, or a part of an account, a key or an online name",
                   max_unique_key_byte_count),
         make_integer("limit", "The number of objects", 1, 1'000).make_optional(50)},
        search_objects},

@@ -3,12 +3,14 @@
 #include <fmt/core.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <thread>
 
 #include "game/actions/health.h"
 #include "game/transaction/objects.h"
+#include "index/saved_fields.h"
 #include "operations/console/api_error.h"
 #include "operations/history/database/time_text.h"
 #include "operations/history/database/value_json.h"
@@ -22,6 +24,7 @@ using nlohmann::json;
 using ShardStatus = history::ServiceStatus::Shard;
 
 constexpr std::uint64_t max_lag_entry_count = 1'000;
+constexpr std::size_t max_scanned_record_count = 100'000;  // Of each shard.
 constexpr Duration reachability_poll_interval = 50ms;
 constexpr Duration shard_probe_interval = 1s;
 constexpr Duration catch_up_timeout = 2s;  // Covers the reader's switch from a hung replica.
@@ -85,6 +88,31 @@ json describe_character(const proto::Object& character) {
                           {"reason", access.ban_reason()}};
   }
   return description;
+}
+
+void append_roots_of_type(const AuthorityState& state, const proto::TypeDefinition& type,
+                          std::size_t limit, std::vector<ObjectId>& ids) {
+  for (const auto& [encoding, index] : state.indexes.get_indexes()) {
+    if (index.schema.type_name() != type.name() || !index.is_complete) continue;
+    return index.keys.visit_keys(current_key_prefix, make_prefix_end(outdated_key_prefix),
+                                 /*is_descending=*/false, [&](const std::string& key) {
+                                   if (ids.size() < limit) ids.push_back(read_key_id(key));
+                                   return ids.size() < limit;
+                                 });
+  }
+  const auto examine_object = [&](const Object& object) {
+    if (ids.size() < limit && object.id != ObjectId{} && object.is_root() &&
+        read_type_name(*object.data) == type.name())
+      ids.push_back(object.id);
+  };
+  std::ranges::for_each(state.store.get_elements(), examine_object);
+  if (type.kind() != proto::KIND_RECORD) return;
+  std::size_t record_count = 0;
+  state.store.get_dormant_table().get_records().visit_records(
+      ObjectId{}, [&](const Object& record) {
+        examine_object(record);
+        return ids.size() < limit && ++record_count < max_scanned_record_count;
+      });
 }
 
 }  // namespace
@@ -321,6 +349,21 @@ std::vector<Object> CityReader::list_nearby_objects(const Pose& center, double r
     return object.pose.instance == center.instance &&
            to_meters(get_distance(object.pose.position, center.position)) <= radius_m;
   });
+}
+
+std::vector<ObjectId> CityReader::list_roots_of_type(const std::string& text,
+                                                     std::size_t limit) const {
+  std::vector<ObjectId> ids;
+  service_->read_present_state([&](const history::CityState& state) {
+    if (state.find_definition() == nullptr) return;
+    const game::Content content(*state.find_definition());
+    for (const proto::TypeDefinition& type : content.get_message().types()) {
+      if (!boost::iequals(type.name(), text)) continue;
+      for (const history::CityState::Shard& shard : state.get_shards())
+        append_roots_of_type(shard.authority.get_state(), type, limit, ids);
+    }
+  });
+  return ids;
 }
 
 std::string get_kind_name(std::uint32_t kind) {

@@ -28,7 +28,7 @@ std::vector<Endpoint> list_endpoints() {
                                    {},
                                    describe_session}};
   for (const auto list : {list_city_endpoints, list_history_endpoints, list_action_endpoints,
-                          list_administration_endpoints}) {
+                          list_administration_endpoints, list_erasure_endpoints}) {
     std::ranges::move(list(), std::back_inserter(endpoints));
   }
   return endpoints;

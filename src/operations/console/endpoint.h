@@ -63,7 +63,8 @@ struct Endpoint {
 [[nodiscard]] std::vector<Endpoint> list_history_endpoints();
 [[nodiscard]] std::vector<Endpoint> list_action_endpoints();
 [[nodiscard]] std::vector<Endpoint> list_administration_endpoints();
-// Returns those four lists, and `session`.
+[[nodiscard]] std::vector<Endpoint> list_erasure_endpoints();
+// Returns those lists, and `session`.
 [[nodiscard]] const std::vector<Endpoint>& get_endpoints();
 
 }  // namespace nimbara::console

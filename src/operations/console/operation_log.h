@@ -5,10 +5,12 @@
 #include <condition_variable>
 #include <mutex>
 #include <nlohmann/json_fwd.hpp>
+#include <set>
 #include <vector>
 
 #include "core/time.h"
 #include "operations/console/database.h"
+#include "operations/history/service/erasure_list.h"
 #include "protocol/game.pb.h"
 
 namespace nimbara::console {
@@ -84,6 +86,8 @@ class OperationLog {
   [[nodiscard]] std::vector<OperationGap> list_open_gaps();
   // Returns whether a successful operation has `command` and `detail`.
   [[nodiscard]] bool has_outcome(const std::string& command, const std::string& detail);
+  // Replaces the arguments of the operations that concern `characters`, also in the files' bytes.
+  void erase_personal_data(const std::set<ObjectId>& characters, const history::ErasureList& list);
 
  private:
   template <typename... Values>

@@ -7,6 +7,7 @@
 #include "operations/console/api_client.h"
 #include "operations/console/api_error.h"
 #include "operations/console/endpoint.h"
+#include "operations/console/eraser.h"
 #include "operations/console/outcome_reader.h"
 #include "operations/console/request_limiter.h"
 #include "operations/map/assets.h"
@@ -184,6 +185,7 @@ class Server::Implementation {
   ActionSender sender_;
   OutcomeReader outcomes_;
   Backend backend_;
+  Eraser eraser_{backend_.history, city_, operations_, sender_};
   RequestLimiter limiter_;
   HttpServer server_;
   std::string url_;

@@ -39,7 +39,10 @@ proto::WorldDefinition make_client_definition(proto::WorldDefinition definition)
     type.clear_indexes();  // They may name server fields.
     auto& fields = *type.mutable_fields();
     fields.erase(std::remove_if(fields.begin(), fields.end(), is_server_only), fields.end());
-    for (proto::FieldDefinition& field : fields) field.clear_former_settings();
+    for (proto::FieldDefinition& field : fields) {
+      field.clear_former_settings();
+      field.clear_personal_to();
+    }
   }
   definition.set_content(content.SerializeAsString());
   return definition;

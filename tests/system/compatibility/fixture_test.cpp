@@ -240,8 +240,8 @@ TEST_P(OperationsFixtureTest, IndexerLoadsItsSavedStates) {
 TEST_P(OperationsFixtureTest, BackupRestoresTheRecordedStateAndHistory) {
   const ClusterDirectory restored(fixture_.get_path("restored"));
 
-  fixture_.run_nimbara(
-      {"restore", fixture_.get_path("city.backup"), restored.get_root(), "--replica-count", "1"});
+  fixture_.run_nimbara({"restore", fixture_.get_path("city.backup"), restored.get_root(),
+                        "--replica-count", "1", "--without-erasures"});
 
   // A restore chooses new addresses.
   const auto get_state = [](const Dump& dump) {

@@ -103,7 +103,8 @@ class RestoreTest : public AuthorityTest {
   }
 
   [[nodiscard]] std::vector<std::string> make_restore_arguments() const {
-    return {"restore", get_path("backups"), get_path("new"), "--replica-count", "1"};
+    return {"restore", get_path("backups"), get_path("new"), "--replica-count",
+            "1",       "--without-erasures"};
   }
   CommandResult run_restore(const std::string& time = {}) {
     std::filesystem::remove_all(get_path("new"));

@@ -1,1 +1,1 @@
-nimbara_add_tests(import nimbara_import nimbara_history_service nimbara_test_support)
+nimbara_add_tests(import nimbara_export nimbara_import nimbara_history_service nimbara_test_support)

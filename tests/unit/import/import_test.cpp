@@ -5,11 +5,14 @@
 #include "authority/state/row_request.h"
 #include "game/transaction/custom_fields.h"
 #include "game/transaction/objects.h"
+#include "operations/export/sqlite_export.h"
+#include "operations/history/database/sqlite.h"
 #include "operations/history/service/entry_extractor.h"
 #include "operations/import/importer.h"
 #include "operations/import/row_reader.h"
 #include "protocol/codec/accounts.h"
 #include "protocol/codec/rules_version.h"
+#include "tests/support/temporary_directory.h"
 #include "world/change_planner.h"
 
 namespace nimbara::data_import {
@@ -222,6 +225,34 @@ TEST_F(ImportTest, UsesDefaultsOfEditedWorld) {
                             R"({"type":"note","id":2,"fields":{"text":""}})"}});
   EXPECT_EQ(get_field(authority_->get_store().get(ObjectId{1}), "text").text(), "new");
   EXPECT_EQ(get_field(authority_->get_store().get(ObjectId{2}), "text").text(), "");
+}
+
+TEST_F(ImportTest, ExportHasImportedValues) {
+  import_files(make_mixed_files());
+  import_files(
+      {{"d.jsonl",
+        R"({"type":"note","id":2,"fields":{"owner":3,"isRead":true,"tags":{"a":[1]},"weight":1.5,"text":"it's"}})"}});
+  history::CityState state;
+  state.get_shard({}).authority = Authority(authority_->take_snapshot().to_packed_proto());
+  const TemporaryDirectory directory;
+  const std::filesystem::path file = directory.get_path() / "city.sqlite";
+  EXPECT_EQ(data_export::write_database(history::CitySnapshot(state), file), 11);
+
+  history::Database database(file, history::Database::Access::read);
+  std::vector<std::string> notes;
+  for (auto rows = database.prepare(
+           "SELECT json_array(account, number, balance, job, isRead, json(tags), weight, text) "
+           "FROM fields_note AS note "
+           "JOIN characters ON characters.id = owner JOIN objects ON objects.id = owner "
+           "JOIN fields_character ON fields_character.id = owner ORDER BY note.id");
+       rows.step();) {
+    notes.push_back(rows.get_bytes(0));
+  }
+  EXPECT_THAT(notes, testing::ElementsAre(R"(["ada",2,5,"tourist",0,{},0.0,""])",
+                                          R"(["bob",1,0,"tourist",1,{"a":[1]},1.5,"it's"])"));
+  EXPECT_EQ(database.query_integer("SELECT sum(quantity) FROM objects JOIN characters ON "
+                                   "characters.id = root WHERE type = 'coffee'"),
+            25);
 }
 
 TEST_F(ImportTest, NamesLineAndCauseOfEachMistake) {

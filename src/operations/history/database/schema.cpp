@@ -90,6 +90,7 @@ CREATE TABLE sequence_jumps (
   sequence INTEGER PRIMARY KEY, previous_sequence INTEGER NOT NULL, is_gap INTEGER NOT NULL);
 CREATE TABLE failed_nodes (
   id INTEGER PRIMARY KEY, name TEXT NOT NULL UNIQUE, time_us INTEGER NOT NULL);
+CREATE TABLE erased_characters (object INTEGER PRIMARY KEY, is_purged INTEGER NOT NULL);
 PRAGMA user_version = 4;
 )";
 

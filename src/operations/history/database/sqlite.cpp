@@ -129,6 +129,12 @@ std::int64_t Database::query_integer(std::string_view statement) {
 
 std::int64_t Database::get_last_row_id() const { return sqlite3_last_insert_rowid(handle_.get()); }
 
+// Even with secure_delete, a page may keep copies of the cells that a rebalancing has moved.
+bool Database::discard_deleted_bytes() {
+  execute("VACUUM");
+  return query_integer("PRAGMA wal_checkpoint(TRUNCATE)") == 0;
+}
+
 void Database::copy_to(const std::filesystem::path& file) {
   Database copy(file, Access::create);
   copy.execute("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF");

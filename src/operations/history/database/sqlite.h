@@ -31,6 +31,11 @@ class Statement {
     (bind_value(++position, values), ...);
     return *this;
   }
+  // Sets a further parameter after bind. The first one has position 1.
+  template <typename Value>
+  void bind_at(int position, const Value& value) {
+    bind_value(position, value);
+  }
   // Runs a statement that returns no rows.
   template <typename... Values>
   void run(const Values&... values) {
@@ -85,6 +90,9 @@ class Database {
   // Returns the first column of the first row, or 0 if there is none.
   [[nodiscard]] std::int64_t query_integer(std::string_view statement);
   [[nodiscard]] std::int64_t get_last_row_id() const;
+  // Rewrites the file and empties the write-ahead log, so that neither has deleted values. Returns
+  // false if a reader still uses that log.
+  [[nodiscard]] bool discard_deleted_bytes();
   // Copies the snapshot of the current read transaction to the new database `file`.
   void copy_to(const std::filesystem::path& file);
 

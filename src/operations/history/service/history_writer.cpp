@@ -72,6 +72,7 @@ void HistoryWriter::add_entry(const Entry& entry) {
       to_nullable(entry.destination.id), to_nullable(entry.destination_root.id), entry.balance,
       entry.quantity, to_nullable(entry.message), entry.stack_offset, to_nullable(entry.item_type),
       format_contents(entry), entry.transaction_index);
+  eraser_.redact_new_entry(entry, sequence);
   stashes_.apply_entry(entry, sequence);
 
   HashSet<ObjectId> listed_ids{ObjectId{}};
@@ -101,7 +102,17 @@ void HistoryWriter::add_dropped_event(const Entry& event) {
 
 void HistoryWriter::add_key(ObjectId object, const std::string& key, std::int64_t time_us) {
   begin_transaction();
-  insert_key_.run(object, key, time_us);
+  if (eraser_.admit_key(object, key)) insert_key_.run(object, key, time_us);
+}
+
+void HistoryWriter::apply_erasures(const ErasureList& list) {
+  begin_transaction();
+  eraser_.apply_list(list);
+}
+
+void HistoryWriter::erase_character(ObjectId character) {
+  begin_transaction();
+  eraser_.erase_character(character);
 }
 
 std::int64_t HistoryWriter::read_latest_entry_time_us() {

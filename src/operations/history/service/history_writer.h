@@ -8,6 +8,7 @@
 #include "operations/history/database/stash_ledger.h"
 #include "operations/history/service/configuration.h"
 #include "operations/history/service/event_budget.h"
+#include "operations/history/service/history_eraser.h"
 
 namespace nimbara::history {
 
@@ -53,6 +54,16 @@ class HistoryWriter {
   [[nodiscard]] std::uint64_t register_webhook(const std::string& name);
   void set_webhook_cursor(const std::string& name, std::uint64_t sequence);
 
+  // HistoryEraser describes these. Call purge_file right after a commit.
+  void apply_erasures(const ErasureList& list);
+  void erase_character(ObjectId character);
+  [[nodiscard]] bool purge_file(const std::set<ObjectId>& characters) {
+    return eraser_.purge_file(characters);
+  }
+  [[nodiscard]] const ErasureProgress& get_erasure_progress() const {
+    return eraser_.get_progress();
+  }
+
   // Whether the file had an older schema version when this writer opened it.
   [[nodiscard]] bool is_migrated() const { return is_migrated_; }
   [[nodiscard]] bool has_changes() const { return is_in_transaction_; }
@@ -69,6 +80,7 @@ class HistoryWriter {
   Statement insert_movement_;
   StashLedger stashes_;
   EventBudget budget_;
+  HistoryEraser eraser_{database_};
   std::int64_t movement_byte_count_;
   std::uint64_t last_sequence_;
   bool is_in_transaction_ = false;

@@ -105,6 +105,7 @@ class HistoryService::Implementation final : public FollowerProcess {
       saved_sequences_[webhook.name] = sequence;
       webhooks_.emplace_back(webhook, reader_, sequence);
     }
+    indexer_.get_writer().apply_erasures(history::read_erasure_list(options_.erasure_file));
     indexer_.commit();
     for (const ShardProgress& progress : reader_.read_progress()) {
       initial_database_indexes_[progress.shard] = progress.log_index;
@@ -225,6 +226,19 @@ class HistoryService::Implementation final : public FollowerProcess {
     indexer_.commit();
     last_commit_time_ = host_.get_time();
     for (WebhookSender& webhook : webhooks_) webhook.notify_commit();
+    const std::lock_guard lock(mutex_);
+    erasure_progress_ = indexer_.get_writer().get_erasure_progress();
+  }
+
+  void purge_files(const std::set<ObjectId>& characters) {
+    for (ShardId shard{}; to_number(shard) < follower_.get_shard_count();
+         shard = get_successor(shard)) {
+      const std::lock_guard lock(mutex_);
+      indexer_.write_checkpoint(shard);
+    }
+    if (!indexer_.get_writer().purge_file(characters))
+      throw std::runtime_error("a reader of history.sqlite keeps its write-ahead log in use");
+    commit();
   }
 
   [[nodiscard]] HealthReport report_health() {
@@ -285,9 +299,10 @@ class HistoryService::Implementation final : public FollowerProcess {
   net::EventLoop loop_;
   net::Host& host_;
   CityFollower follower_;
-  std::map<ShardId, LogIndex> initial_database_indexes_;  // Guarded by mutex_, as the next two.
+  std::map<ShardId, LogIndex> initial_database_indexes_;  // Guarded by mutex_, as the next three.
   std::optional<PresentState> present_;
   std::vector<Entry> unrecorded_outcomes_;
+  ErasureProgress erasure_progress_;  // As of the last commit.
   std::set<ShardId> registered_shards_;
   std::deque<WebhookSender> webhooks_;
   std::map<std::string, std::uint64_t> saved_sequences_;  // By webhook.
@@ -351,6 +366,34 @@ ServiceStatus HistoryService::get_status() const {
   status.is_stalled = service.present_.has_value();
   status.last_sequence = service.indexer_.get_writer().get_last_sequence();
   return status;
+}
+
+void HistoryService::start_erasures(const ErasureList& additions) const {
+  Implementation& service = *implementation_;
+  extend_erasure_list(service.options_.erasure_file, additions);
+  service.loop_.post([&service, additions] {
+    service.indexer_.get_writer().apply_erasures(additions);
+    service.commit();
+  });
+}
+
+ErasureList HistoryService::read_erasure_list() const {
+  return history::read_erasure_list(implementation_->options_.erasure_file);
+}
+
+ErasureProgress HistoryService::get_erasure_progress() const {
+  const std::lock_guard lock(implementation_->mutex_);
+  return implementation_->erasure_progress_;
+}
+
+void HistoryService::purge_files(const std::set<ObjectId>& characters) const {
+  Implementation& service = *implementation_;
+  const auto task = std::make_shared<std::packaged_task<void()>>(
+      [&service, characters] { service.purge_files(characters); });
+  std::future<void> result = task->get_future();
+  service.loop_.post([task] { (*task)(); });
+  while (result.wait_for(commit_interval) != std::future_status::ready) check_running();
+  result.get();
 }
 
 void HistoryService::check_running() const {

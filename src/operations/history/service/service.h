@@ -7,6 +7,7 @@
 #include "core/health_report.h"
 #include "net/credentials.h"
 #include "operations/history/follower/state_age.h"
+#include "operations/history/service/history_eraser.h"
 #include "operations/history/service/webhook_sender.h"
 #include "protocol/object.pb.h"
 
@@ -22,6 +23,7 @@ struct ServiceOptions {
   std::string metrics_address;  // Empty: no health and metrics endpoints.
   // Extends the report of those endpoints. It runs on a thread of the service.
   std::function<void(HealthReport&)> extend_health_report;
+  std::filesystem::path erasure_file;  // See erasure_list.h.
 };
 
 struct ObjectState {
@@ -76,6 +78,15 @@ class HistoryService {
   // Returns the `staff_outcome` events that a PresentState has read since the last call.
   [[nodiscard]] std::vector<Entry> take_unrecorded_outcomes() const;
   [[nodiscard]] ServiceStatus get_status() const;
+
+  // Saves the additions to the erasure list. The database loses their characters' data soon after.
+  void start_erasures(const ErasureList& additions) const;
+  [[nodiscard]] ErasureList read_erasure_list() const;
+  [[nodiscard]] ErasureProgress get_erasure_progress() const;
+  // Rewrites the saved states and the database, while the service reads no record. Call it once the
+  // city has no personal data of `characters`. Throws std::runtime_error.
+  void purge_files(const std::set<ObjectId>& characters) const;
+
   // Rethrows the error that has stopped the service, if any. The host should then exit.
   void check_running() const;
 

@@ -1,0 +1,112 @@
+#include "operations/backup/state_erasure.h"
+
+#include "game/actions/erasure.h"
+#include "index/index_set.h"
+#include "objects/dormant_group.h"
+
+namespace nimbara::backup {
+namespace {
+
+using ObjectList = google::protobuf::RepeatedPtrField<proto::Object>;
+
+class StateEraser {
+ public:
+  StateEraser(const std::set<ObjectId>& characters, proto::ShardState& state)
+      : characters_(characters), state_(state) {
+    indexes_.install_definition(state.definition());
+    indexes_.load_parts(std::exchange(*state.mutable_index_parts(), {}));
+  }
+
+  void erase_all_copies() {
+    erase_lists({state_.mutable_objects()}, /*is_stored=*/true);
+    for (std::string& group : *state_.mutable_dormant_groups()) {
+      std::vector<Object> objects = unpack_group(group);
+      if (erase_objects(objects, /*is_stored=*/true))
+        group = pack_group(std::move(objects)).value();
+    }
+    erase_records();
+    for (proto::SealedGroup& group : *state_.mutable_sealed_groups())
+      erase_lists({group.mutable_objects()});
+    for (proto::Message& message : *state_.mutable_messages()) erase_message(message);
+    for (proto::ForwardedMessage& forwarded : *state_.mutable_forwarded_messages()) {
+      if (forwarded.has_message()) erase_message(*forwarded.mutable_message());
+    }
+    auto& keys = *state_.mutable_remote_keys();
+    keys.erase(std::remove_if(keys.begin(), keys.end(),
+                              [&](const proto::ClaimKey& key) {
+                                return characters_.contains(ObjectId{key.object()});
+                              }),
+               keys.end());
+    indexes_.visit_parts(
+        [&](proto::IndexPart part) { *state_.add_index_parts() = std::move(part); });
+  }
+
+ private:
+  // Returns whether an object has changed. Only stored objects have index entries.
+  bool erase_objects(std::span<Object> objects, bool is_stored) {
+    HashMap<ObjectId, ObjectId> holders;
+    for (const Object& object : objects) {
+      if (!object.is_root()) holders[object.id] = object.holder;
+    }
+    bool has_changed = false;
+    for (Object& object : objects) {
+      ObjectId root = object.id;
+      while (holders.contains(root)) root = holders[root];
+      std::optional<proto::ObjectData> data =
+          game::remove_personal_data(content_, characters_, object, root);
+      if (!data) continue;
+      const Object before = object;
+      object.data = std::make_shared<const proto::ObjectData>(std::move(*data));
+      if (is_stored) indexes_.update_keys(&before, &object);
+      has_changed = true;
+    }
+    return has_changed;
+  }
+
+  void erase_lists(std::initializer_list<ObjectList*> lists, bool is_stored = false) {
+    std::vector<Object> objects;
+    for (const ObjectList* list : lists) {
+      for (const proto::Object& message : *list) objects.push_back(from_proto(message));
+    }
+    if (!erase_objects(objects, is_stored)) return;
+    auto object = objects.begin();
+    for (ObjectList* list : lists) {
+      for (proto::Object& message : *list) *message.mutable_data() = *(object++)->data;
+    }
+  }
+
+  void erase_message(proto::Message& message) {
+    if (!message.has_loan()) return erase_lists({message.mutable_items()});
+    erase_lists({message.mutable_loan()->mutable_lent_roots()});
+    erase_lists({message.mutable_loan()->mutable_roots(), message.mutable_items()});
+  }
+
+  void erase_records() {
+    RecordTable records;
+    for (const std::string& page : std::exchange(*state_.mutable_record_pages(), {}))
+      records.get_pages().append_page(page);
+    RecordTable(records).visit_records(ObjectId{}, [&](Object record) {
+      if (erase_objects({&record, 1}, /*is_stored=*/true)) {
+        records.erase_record(record.id);
+        records.put_record(record);
+      }
+      return true;
+    });
+    records.get_pages().compress_pages();
+    records.get_pages().visit_pages(
+        [&](const MapPage& page) { state_.add_record_pages(page.encode_page()); });
+  }
+
+  const std::set<ObjectId>& characters_;
+  proto::ShardState& state_;
+  game::Content content_{state_.definition()};
+  IndexSet indexes_;
+};
+
+}  // namespace
+
+void erase_personal_data(const std::set<ObjectId>& characters, proto::ShardState& state) {
+  if (!characters.empty()) StateEraser(characters, state).erase_all_copies();
+}
+
+}  // namespace nimbara::backup

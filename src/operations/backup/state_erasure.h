@@ -1,0 +1,14 @@
+// Applies erasures to the state of a shard that no node runs.
+#pragma once
+
+#include <set>
+
+#include "core/ids.h"
+#include "protocol/record.pb.h"
+
+namespace nimbara::backup {
+
+// Covers every copy of an object: live, dormant, sealed, lent or in a message.
+void erase_personal_data(const std::set<ObjectId>& characters, proto::ShardState& state);
+
+}  // namespace nimbara::backup

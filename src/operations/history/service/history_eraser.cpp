@@ -1,0 +1,73 @@
+#include "operations/history/service/history_eraser.h"
+
+#include <algorithm>
+
+namespace nimbara::history {
+
+// The payload of a transfer marks a staff return, and the console reads the outcomes of its
+// commands from the staff events. The creation of a character has it as `item`.
+HistoryEraser::HistoryEraser(Database& database)
+    : database_(&database),
+      redact_entry_(database.prepare(
+          "UPDATE entries SET arguments = NULL, payload = CASE WHEN is_transfer THEN payload "
+          "WHEN name IN ('staff_action', 'staff_outcome') "
+          "THEN json_replace(payload, '$.reason', 'erased') END, "
+          "item_name = iif(item IN (SELECT object FROM erased_characters), NULL, item_name) "
+          "WHERE sequence = ?")) {
+  Statement rows = database.prepare("SELECT object, is_purged FROM erased_characters");
+  while (rows.step()) {
+    progress_.erased_characters.insert(rows.get_integer<ObjectId>(0));
+    if (!rows.get_integer<bool>(1))
+      progress_.unpurged_characters.insert(rows.get_integer<ObjectId>(0));
+  }
+}
+
+void HistoryEraser::apply_list(const ErasureList& list) {
+  list_.insert(list.begin(), list.end());
+  for (const auto& [character, time_us] : list) {
+    Statement row = database_->prepare("SELECT key FROM keys WHERE object = ?");
+    if (row.bind(character.id).step() && is_listed(list, character.id, row.get_bytes(0)))
+      erase_character(character.id);
+  }
+}
+
+void HistoryEraser::erase_character(ObjectId character) {
+  if (!progress_.erased_characters.insert(character).second) return;
+  progress_.unpurged_characters.insert(character);
+  database_->prepare("INSERT INTO erased_characters VALUES (?, FALSE)").run(character);
+  database_->prepare("DELETE FROM keys WHERE object = ?").run(character);
+  // The second part selects what the character has caused through messages; see EventBudget.
+  Statement sequences = database_->prepare(
+      "SELECT sequence FROM participants WHERE object = ?1 UNION "
+      "SELECT sequence FROM event_costs WHERE source IN "
+      "(SELECT id FROM event_sources WHERE player = ?1 OR name LIKE ?2)");
+  for (sequences.bind(character, "%\n" + std::to_string(to_number(character))); sequences.step();)
+    redact_entry_.run(sequences.get_integer(0));
+}
+
+bool HistoryEraser::admit_key(ObjectId owner, const std::string& key) {
+  if (is_listed(list_, owner, key)) erase_character(owner);
+  return !progress_.erased_characters.contains(owner);
+}
+
+void HistoryEraser::redact_new_entry(const Entry& entry, std::uint64_t sequence) {
+  if (progress_.erased_characters.empty()) return;
+  const auto is_erased = [&](ObjectId id) { return progress_.erased_characters.contains(id); };
+  const std::array parties{entry.actor.id, entry.item.id, entry.source_root.id,
+                           entry.destination_root.id, entry.causing_player};
+  if (std::ranges::any_of(parties, is_erased) || std::ranges::any_of(entry.related_ids, is_erased))
+    redact_entry_.run(sequence);
+}
+
+bool HistoryEraser::purge_file(const std::set<ObjectId>& characters) {
+  if (!database_->discard_deleted_bytes()) return false;
+  for (const ObjectId character : characters) {
+    database_->prepare("UPDATE erased_characters SET is_purged = TRUE WHERE object = ?")
+        .run(character);
+  }
+  std::erase_if(progress_.unpurged_characters,
+                [&](ObjectId id) { return characters.contains(id); });
+  return true;
+}
+
+}  // namespace nimbara::history

@@ -1,0 +1,43 @@
+// Keeps the personal data of erased characters out of the history database.
+#pragma once
+
+#include <set>
+
+#include "operations/history/database/entry.h"
+#include "operations/history/database/sqlite.h"
+#include "operations/history/service/erasure_list.h"
+
+namespace nimbara::history {
+
+struct ErasureProgress {
+  std::set<ObjectId> erased_characters;
+  // Those of them whose data may remain in the city, the console or unused parts of the files.
+  std::set<ObjectId> unpurged_characters;
+};
+
+// Changes belong to the caller's transaction.
+class HistoryEraser {
+ public:
+  explicit HistoryEraser(Database& database);
+
+  // Erases the listed characters that the database has, and later those that it gets.
+  void apply_list(const ErasureList& list);
+  void erase_character(ObjectId character);
+  // Returns whether the key may be stored, and erases its owner if that is listed.
+  [[nodiscard]] bool admit_key(ObjectId owner, const std::string& key);
+  // Call it after the insertion of `entry`.
+  void redact_new_entry(const Entry& entry, std::uint64_t sequence);
+  // Rewrites the database and empties its write-ahead log, outside any transaction. Returns false
+  // if a reader has prevented that.
+  [[nodiscard]] bool purge_file(const std::set<ObjectId>& characters);
+
+  [[nodiscard]] const ErasureProgress& get_progress() const { return progress_; }
+
+ private:
+  Database* database_;
+  Statement redact_entry_;
+  ErasureList list_;
+  ErasureProgress progress_;
+};
+
+}  // namespace nimbara::history
