@@ -1,5 +1,5 @@
 // Logs a guest in, and runs the page. docs/play.md describes it.
-import { Client, type GameEvent } from "@nimbara/client";
+import type { Client, GameEvent } from "@nimbara/client";
 import { ActionSender } from "./action_sender.js";
 import { Availability } from "./availability.js";
 import { Chat } from "./chat.js";
@@ -9,9 +9,9 @@ import { Failover } from "./failover.js";
 import { Scene } from "./graphics/scene.js";
 import { Interactions } from "./interactions.js";
 import { startFocusHandling } from "./keyboard.js";
-import { requestLauncher } from "./launcher.js";
 import { createLayout } from "./layout.js";
 import { LevelLoader } from "./level.js";
+import { startLogin } from "./login.js";
 import { drawMinimap, showPosition } from "./minimap.js";
 import { Offers } from "./offers.js";
 import { Panels } from "./panels.js";
@@ -20,15 +20,6 @@ import { startPointerAnchor } from "./pointer_anchor.js";
 import { startWeaponControls } from "./weapons.js";
 
 const PANEL_INTERVAL_MS = 50;
-
-// Each tab is a player of its own, and keeps it across reloads.
-function getGuestName(): string {
-  const requested = new URLSearchParams(location.search).get("name");
-  if (requested !== null) return requested;
-  const name = sessionStorage.getItem("guest") ?? crypto.randomUUID().slice(0, 8);
-  sessionStorage.setItem("guest", name);
-  return name;
-}
 
 function showStatus(client: Client): void {
   const objects = [...client.objects.values()];
@@ -93,10 +84,7 @@ function runPage(client: Client, levelLoader: LevelLoader, loginEvents: readonly
 }
 
 try {
-  const guest = await requestLauncher<{ gateways: string[]; token: string }>("POST", "guest", {
-    name: getGuestName(),
-  });
-  const client = new Client(guest);
+  const client = await startLogin();
   const loginEvents: GameEvent[] = [];
   const unsubscribe = client.on("event", (event) => loginEvents.push(event));
   await client.ready;

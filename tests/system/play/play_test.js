@@ -200,6 +200,39 @@ await test("two players share the starter world", () => {
   });
 });
 
+await test("a guest chooses among its characters, and waits in the queue of a full city", () => {
+  const world = "bounds_m = [0, 0, 99, 99]\nspawn_points = [{ position_m = [50, 50] }]\nplayers = { max_character_count = 2, max_player_count = 1 }\n";
+  const prepareFiles = (directory) => fs.writeFileSync(path.join(directory, "world.toml"), world);
+  return runInCity({ prepareFiles, initOptions: ["--simulation-node-count", "1"] }, async (city, browser) => {
+    const createCharacter = async ({ page }, name) => {
+      await page.fill("#character-name", name);
+      await page.getByRole("button", { name: "Create" }).click();
+    };
+    const ada = await new PlayerPage().loadPage(browser, city, "ada");
+    await createCharacter(ada, "x".repeat(1000));
+    await ada.waitForText("#character-error", "name");
+    await createCharacter(ada, "Kim");
+    await ada.waitForText("#hints", "Walk");
+    await ada.page.reload();
+    await createCharacter(ada, MARKUP);
+    await ada.waitForText("#hints", "Walk");
+    await ada.walkTo(50, 56);
+    await ada.runCommand("/me arrives", "arrives");
+    await ada.page.reload();
+    await ada.waitForText("#characters", "Kim");
+    assert.equal(await ada.page.isVisible("#character-form"), false);
+    await ada.clickButton("#characters", MARKUP, "Play");
+    await ada.waitForText("#position", /50, 5[4-7]/);
+
+    const bob = await new PlayerPage().loadPage(browser, city, "bob");
+    await createCharacter(bob, "Lou");
+    await bob.waitForText("#notice", "You are number 1 of 1 in the queue");
+    await ada.page.goto("about:blank");
+    await bob.waitForText("#hints", "Walk");
+    assert.deepEqual([...ada.errors, ...bob.errors], []);
+  });
+});
+
 await test("only the page of `nimbara up` gets a guest token", () => {
   return runInCity({ initOptions: ["--simulation-node-count", "1"] }, async (city) => {
     const requestToken = async (url, origin = new URL(url).origin) => {

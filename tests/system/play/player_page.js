@@ -26,7 +26,13 @@ export async function runInCity(options, play) {
 export class PlayerPage {
   errors = [];
 
-  async open(browser, city, name, pageOptions = { viewport: { width: 960, height: 600 } }, query = "") {
+  async open(browser, city, name, pageOptions, query) {
+    await this.loadPage(browser, city, name, pageOptions, query);
+    await this.waitForText("#hints", "Walk");
+    return this;
+  }
+
+  async loadPage(browser, city, name, pageOptions = { viewport: { width: 960, height: 600 } }, query = "") {
     this.page = await browser.newPage(pageOptions);
     this.page.setDefaultTimeout(TIMEOUT_MS);
     this.page.on("pageerror", (error) => this.errors.push(error.message));
@@ -34,7 +40,6 @@ export class PlayerPage {
       if (message.text().includes("Content Security Policy")) this.errors.push(message.text());
     });
     await this.page.goto(city.output.match(/^Play: (.*)$/m)[1] + (name ? `?name=${name}${query}` : ""));
-    await this.waitForText("#hints", "Walk");
     return this;
   }
 
