@@ -21,6 +21,15 @@ The gateway subscribes in between. The login epoch could not serve as the ticket
 
 A query of every slot, in slices, repairs lost reports, unused tickets and restored cuts by one mechanism.
 
+1,000 first logins at once, until the last welcome, in three alternating runs. Three replicas, a node, a gateway and the TypeScript clients shared two CPUs
+of a busy machine, so these figures compare the variants, and say nothing about capacity.
+
+| World | Time, ms |
+|---|---|
+| No limit | 1,988; 1,815; 1,667 |
+| `max_player_count` with free slots | 1,853; 1,732; 1,655 |
+| The same, and a trivial `before_login` | 2,012; 1,807; 1,789 |
+
 ## The queue
 
 The queue is not in the log: 50,000 waiting logins would write a record for each arrival and each departure. An entry has an arrival number, which the

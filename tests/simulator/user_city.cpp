@@ -38,10 +38,9 @@ proto::CreateWorld make_world(const UserCityOptions& options) {
   *definition.mutable_new_character() =
       game::make_character({}, {}, UserCity::initial_balance).data();
   for (int index = 0; index < spawn_point_count; ++index) {
-    const int row_index = index / 64;
-    *definition.add_spawn_points() =
-        to_proto(make_pose(200 + index % 2 * side_m / 2 + index / 4 % 16 * 480,
-                           200 + index / 2 % 2 * side_m / 2 + row_index * 480));
+    const int x_m = 200 + index % 2 * side_m / 2 + index / 4 % 16 * 480;
+    const int y_m = 200 + index / 2 % 2 * side_m / 2 + index / 64 * 480;
+    *definition.add_spawn_points() = to_proto(make_pose(x_m, y_m));
   }
   proto::Content content;
   content.set_is_allowlist_required(options.is_allowlist_required);

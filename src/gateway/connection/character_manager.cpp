@@ -36,6 +36,7 @@ void CharacterManager::handle_reply(const proto::AccountReply& reply, Instant no
   if (read_deadline_ && ids.size() <= ids_.size()) return;
   ids_ = std::move(ids);
   std::vector<Topic> topics;
+  topics.reserve(ids_.size());
   for (const ObjectId id : ids_) topics.push_back({.holder = id});
   topics_.replace_topics(std::move(topics));
   read_deadline_ = now + read_timeout;
