@@ -52,12 +52,13 @@ class ShardLinkPool {
   void install_layout(const proto::WorldDefinition& definition) {
     layout_.set_version(definition.version());
     *layout_.mutable_districts() = definition.districts();
+    *layout_.mutable_retired_shards() = definition.retired_shards();
     if (layout_.districts().empty()) return;
     for (auto& [shard, entry] : links_) {
       entry.update_addresses(get_replica_addresses(layout_, shard));
     }
   }
-  // Has only the districts and the version.
+  // Has only the districts, the retired shards and the version.
   [[nodiscard]] const proto::WorldDefinition& get_layout() const { return layout_; }
 
   // Dials a shard of the layout if necessary, and restarts its idle timeout. A new link's

@@ -185,6 +185,7 @@ std::optional<PlannedChange> make_change(const World& world, const proto::WorldD
   definition.set_content(content.SerializeAsString());
   definition.set_shard(current.shard());
   *definition.mutable_districts() = current.districts();
+  *definition.mutable_retired_shards() = current.retired_shards();
   definition.set_version(current.version());
   if (!plan.has_remaining_placements &&
       definition.SerializeAsString() == current.SerializeAsString())

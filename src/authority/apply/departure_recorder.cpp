@@ -56,7 +56,7 @@ void DepartureRecorder::record_deletion(ObjectId id, const std::optional<Object>
   const bool is_removable = tombstones.find(id) != nullptr && tombstones.find(id)->is_removable;
   std::set<ShardId> shards = metadata_.transfers.retire_tombstone(id);
   if (before && before->is_root() && !is_removable &&
-      (get_object_shard(id) != own_shard || tombstones.find(id) != nullptr)) {
+      (get_home_shard(*metadata_.definition, id) != own_shard || tombstones.find(id) != nullptr)) {
     tombstones.put(id, {before->epoch});
   }
   if (own_shard != directory_shard && !metadata_.definition->districts().empty() &&
@@ -79,8 +79,9 @@ void DepartureRecorder::record_departure(const Object& root, ShardId destination
     tombstone = *earlier;
   } else {
     // A root with another shard's id and no tombstone was imported without a sequence.
-    tombstone.is_removable = Rules{metadata_.rules_version}.removes_tombstones &&
-                             get_object_shard(root.id) == ShardId{metadata_.definition->shard()};
+    tombstone.is_removable =
+        Rules{metadata_.rules_version}.removes_tombstones &&
+        get_home_shard(*metadata_.definition, root.id) == ShardId{metadata_.definition->shard()};
   }
   tombstone.epoch = root.epoch;
   tombstone.destination = destination;

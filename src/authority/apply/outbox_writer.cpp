@@ -18,7 +18,9 @@ void OutboxWriter::append_to_outbox(ShardId destination, proto::ForwardedMessage
 
 void OutboxWriter::send_deletion_notices(ObjectId id, const std::set<ShardId>& shards) {
   const proto::WorldDefinition& definition = *metadata_.definition;
-  for (const ShardId shard : shards) {
+  std::set<ShardId> receivers = shards;
+  if (receivers.erase(get_object_shard(id)) > 0) receivers.insert(get_home_shard(definition, id));
+  for (const ShardId shard : receivers) {
     if (shard == ShardId{definition.shard()} || to_number(shard) >= get_shard_count(definition))
       continue;
     proto::ForwardedMessage notice;

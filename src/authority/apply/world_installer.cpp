@@ -38,6 +38,10 @@ void check_immutable_fields(const proto::WorldDefinition& current,
     throw_rejection(proto::VERDICT_INVALID_OPERATION,
                     "the shard and the districts' areas can't change");
   }
+  if (!std::ranges::equal(next.retired_shards(), current.retired_shards(),
+                          google::protobuf::util::MessageDifferencer::Equals)) {
+    throw_rejection(proto::VERDICT_INVALID_OPERATION, "retired_shards can't change");
+  }
 }
 
 // Returns the new objects with the ids that follow `last_counter`.

@@ -7,8 +7,8 @@
 
 #include "authority/apply/authority.h"
 #include "authority/repair/duplicate_remover.h"
+#include "authority/repair/tombstone_builder.h"
 #include "authority/state/cut_verification.h"
-#include "protocol/codec/districts.h"
 
 namespace nimbara {
 namespace {
@@ -61,23 +61,6 @@ void report_lost_objects(RepairedCut& cut) {
     cut.losses.push_back(fmt::format("object {}{} is in no shard, and is lost with its contents",
                                      id,
                                      key.empty() ? "" : fmt::format(" with the key '{}'", key)));
-  }
-}
-
-// A shard without a tombstone asks the shard in the root's id.
-void rebuild_tombstones(States& states) {
-  for (proto::ShardState& state : states) state.clear_tombstones();
-  for (std::uint32_t shard = 0; shard < states.size(); ++shard) {
-    for (const proto::Object& root : states[shard].objects()) {
-      const std::uint32_t origin = to_number(get_object_shard(ObjectId{root.id()}));
-      if (root.holder() != 0 || origin == shard) continue;
-      proto::Tombstone tombstone;
-      tombstone.set_object(root.id());
-      tombstone.set_epoch(root.epoch());
-      tombstone.set_is_removable(true);
-      (*states.at(origin).add_tombstones() = tombstone).set_destination_shard(shard);
-      (*states[shard].add_tombstones() = tombstone).add_source_shards(origin);
-    }
   }
 }
 

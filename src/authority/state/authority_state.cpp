@@ -19,7 +19,7 @@ ObjectLocation AuthorityState::locate_object(ObjectId id) const {
   if (const Tombstone* tombstone = metadata.transfers.tombstones.find(id)) {
     return {tombstone->destination, tombstone->epoch};
   }
-  const ShardId origin = get_object_shard(id);
+  const ShardId origin = get_home_shard(definition, id);
   if (origin == own_shard ||
       std::cmp_greater_equal(to_number(origin), definition.districts_size())) {
     return {};

@@ -29,7 +29,7 @@ ShardId ObjectLocator::locate_holder(ObjectId holder, std::optional<ShardId> lik
   if (const Object* object = get_store().find(holder)) {
     return store_.get_source(get_store().get_index(*object)).value_or(ShardId{});
   }
-  ShardId shard = likely_shard.value_or(get_object_shard(holder));
+  ShardId shard = likely_shard.value_or(get_home_shard(links_.get_layout(), holder));
   if (!links_.has_shard(shard)) shard = ShardId{};
   searches_[holder] = {shard};
   search_time_ = Instant::min();
@@ -44,7 +44,8 @@ void ObjectLocator::handle_locate_reply(ShardId shard, const proto::LocateReply&
   if (!links_.find_feed(shard)->subscription.is_synchronized()) return;
   const auto entry = searches_.find(id);
   if (entry == searches_.end()) return detach_if_outdated(id, reply);
-  if (shard == get_object_shard(id)) entry->second.is_nonexistent = !reply.has_shard();
+  if (shard == get_home_shard(links_.get_layout(), id))
+    entry->second.is_nonexistent = !reply.has_shard();
   const Search search = entry->second;
   const Epoch epoch{reply.epoch()};
   const ShardId named_shard{reply.shard()};
