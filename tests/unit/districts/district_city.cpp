@@ -175,15 +175,20 @@ void DistrictCity::lose_records(std::uint32_t shard, const std::function<void()>
 void DistrictCity::restore_shards(std::vector<proto::ShardState> states) {
   std::vector<SimulatedHost*> hosts = nodes;
   hosts.push_back(driver_host_);
-  for (const Replica& replica : replicas) hosts.push_back(replica.host);
   for (SimulatedHost* host : hosts) host->kill();
   std::array<std::vector<InitialReplica>, shard_count> voters;
   for (Replica& replica : replicas) {
+    replica.host->kill();
+    if (replica.shard < states.size()) hosts.push_back(replica.host);
     replica.disk = std::make_unique<storage::MemoryFileSystem>();
     replica.options.is_recovery_forced = false;
     voters[replica.shard].push_back({replica.disk.get(), "/data", replica.options.address});
   }
-  for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
+  for (std::uint32_t shard = 0; shard < states.size(); ++shard) {
+    for (proto::District& district : *states[shard].mutable_definition()->mutable_districts()) {
+      const std::vector<std::string> addresses = get_addresses(district.shard());
+      district.mutable_replica_addresses()->Assign(addresses.begin(), addresses.end());
+    }
     for (proto::Session& session : *states[shard].mutable_sessions()) session.set_is_closed(true);
     const LogIndex index = observed_indexes_[shard] = LogIndex{states[shard].index()};
     std::string bytes;

@@ -2,6 +2,7 @@
 // NIMBARA_SCRIPT_FUZZ_SEED_COUNT runs more seeds.
 #include <fstream>
 
+#include "authority/reshard/resharding.h"
 #include "tests/support/environment_variables.h"
 #include "tests/unit/districts/district_city.h"
 #include "tests/unit/script/test_content.h"
@@ -35,6 +36,18 @@ proto::Content make_fuzz_content(double center_m) {
   *zone.mutable_area() = to_proto(Rectangle{to_quanta(center_m - 20), to_quanta(center_m - 20),
                                             to_quanta(center_m + 20), to_quanta(center_m + 20)});
   return content;
+}
+
+// With one shard, a script may couple objects at any distance.
+bool has_wide_group(const ObjectStore& store) {
+  for (const Object& root : store.get_elements()) {
+    if (!root.has_pose) continue;
+    for (const ObjectId id : store.collect_group(root)) {
+      const Vector3 offset = store.get(id).pose.position - root.pose.position;
+      if (std::max(offset.x, offset.y) > to_quanta(160)) return true;
+    }
+  }
+  return false;
 }
 
 class ScriptFuzzTest : public testing::TestWithParam<std::uint64_t>, protected DistrictCity {
@@ -80,6 +93,38 @@ class ScriptFuzzTest : public testing::TestWithParam<std::uint64_t>, protected D
         "fuzz", {}, fmt::format("list {{ elements {{ object: {} }} }}", to_number(draw_root())));
   }
 
+  void queue_random_inputs() {
+    for (const ObjectId id : players_) {
+      get_driver().set_velocity(id, {draw_speed_mm_per_s(), draw_speed_mm_per_s(), 0});
+      get_driver().queue_action(id, draw_action());
+    }
+  }
+
+  [[nodiscard]] std::vector<const Authority*> list_running_shards() const {
+    std::vector<const Authority*> shards;
+    while (const Authority* shard = find_authority(shards.size())) shards.push_back(shard);
+    return shards;
+  }
+  [[nodiscard]] std::vector<proto::ShardState> copy_states() const {
+    std::vector<proto::ShardState> states;
+    for (const Authority* shard : list_running_shards())
+      states.push_back(shard->take_snapshot().to_proto());
+    return states;
+  }
+  // Returns the ids of the messages, loans and key claims.
+  [[nodiscard]] static std::set<std::uint64_t> list_unfinished_work(
+      const std::vector<proto::ShardState>& states) {
+    std::set<std::uint64_t> ids;
+    for (const proto::ShardState& state : states) {
+      for (const proto::Message& message : state.messages()) ids.insert(message.id());
+      for (const proto::ForwardedMessage& forwarded : state.forwarded_messages()) {
+        if (forwarded.has_message()) ids.insert(forwarded.message().id());
+      }
+      ids.insert(state.open_key_claims().begin(), state.open_key_claims().end());
+    }
+    return ids;
+  }
+
   std::vector<ObjectId> players_;
   std::vector<ObjectId> created_roots_;
   std::set<std::string> completed_handlers_;
@@ -88,10 +133,7 @@ class ScriptFuzzTest : public testing::TestWithParam<std::uint64_t>, protected D
 TEST_P(ScriptFuzzTest, LogRejectsNoBatch) {
   start_city(/*node_count_per_shard=*/2);
   for (int round = 0; round < 80; ++round) {
-    for (const ObjectId id : players_) {
-      get_driver().set_velocity(id, {draw_speed_mm_per_s(), draw_speed_mm_per_s(), 0});
-      get_driver().queue_action(id, draw_action());
-    }
+    queue_random_inputs();
     if (round % 30 == 29) {
       SimulatedHost& node = *nodes[draw_index(nodes.size())];
       ASSERT_EQ(node.get_failure(), "");
@@ -109,6 +151,37 @@ TEST_P(ScriptFuzzTest, LogRejectsNoBatch) {
               testing::IsSupersetOf({"define_action('fuzz')", "on_create('crate')", "on_key_claim",
                                      "on_login", "on_message('fuzz')", "on_timer('fuzz')",
                                      "on_zone_enter('center')"}));
+}
+
+TEST_P(ScriptFuzzTest, ReshardedCityFinishesItsWork) {
+  start_city();
+  std::size_t unfinished_count = 0;
+  for (std::size_t count : {2, 1, 3, 4, 1}) {
+    for (int round = 0; round < 12; ++round) {
+      queue_random_inputs();
+      cluster.run_for(round == 11 ? 1ms * static_cast<int>(draw_index(60)) : 60ms);
+    }
+    if (count > 1 && has_wide_group(find_authority(0)->get_store())) {
+      EXPECT_THROW(std::ignore = reshard_city(list_running_shards(), count), std::runtime_error);
+      count = 1;
+    }
+    const std::vector<proto::ShardState> states = reshard_city(list_running_shards(), count);
+    ASSERT_TRUE(CityInventory(states) == CityInventory(copy_states())) << count << " shards";
+    std::set<std::uint64_t> unfinished_ids = list_unfinished_work(states);
+    unfinished_count += unfinished_ids.size();
+
+    ASSERT_NO_FATAL_FAILURE(restore_shards(states));
+    ASSERT_NO_FATAL_FAILURE(wait_until([&] {
+      const std::set<std::uint64_t> ids = list_unfinished_work(copy_states());
+      std::erase_if(unfinished_ids, [&](std::uint64_t id) { return !ids.contains(id); });
+      cluster.run_for(100ms);
+      return unfinished_ids.empty();
+    }));
+  }
+  EXPECT_GT(unfinished_count, 0U);
+  EXPECT_THAT(rejections, testing::IsEmpty());
+  for (const SimulatedHost* node : nodes) EXPECT_EQ(node->get_failure(), "");
+  for (const Replica& replica : replicas) EXPECT_EQ(replica.host->get_failure(), "");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ScriptFuzzTest,

@@ -1,0 +1,1 @@
+nimbara_add_library(authority_reshard nimbara_authority_repair)
