@@ -131,14 +131,16 @@ void run_restore(const RestoreArguments& arguments) {
       restore({arguments.source, arguments.directory, arguments.time_us,
                [&](std::size_t shard_count) {
                  DeploymentArguments deployment = arguments;
-                 deployment.deployment.shard_count = shard_count;
+                 deployment.deployment.shard_count = arguments.shard_count.value_or(shard_count);
                  return make_deployment(deployment);
                },
-               arguments.lifts_later_bans, check_interruption, print_losses,
+               arguments.lifts_later_bans, arguments.shard_count, check_interruption, print_losses,
                [&] { return read_erasures(arguments); }});
   std::cout << fmt::format("Restored the city as of {}\n", history::format_time(result.time_us));
   for (std::size_t shard = 0; shard < result.indexes.size(); ++shard) {
-    std::cout << fmt::format("  shard {}: log index {}\n", shard, to_number(result.indexes[shard]));
+    std::cout << fmt::format("  shard {}: log index {}{}\n", shard,
+                             to_number(result.indexes[shard]),
+                             result.districts.empty() ? "" : ", " + result.districts[shard]);
   }
   if (result.latest_time_us - result.time_us > to_microseconds(1s)) {
     std::cout << fmt::format("That is the last record of one shard; another is restored up to {}\n",

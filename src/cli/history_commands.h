@@ -53,6 +53,7 @@ struct RestoreArguments : DeploymentArguments {
   std::filesystem::path erasure_file;
   bool omits_erasures = false;
   bool is_from_replicas = false;  // `source` is a cluster directory.
+  std::optional<std::size_t> shard_count;
 };
 
 void run_backup(const BackupArguments& arguments);

@@ -3,6 +3,7 @@
 #include "cli/options.h"
 #include "operations/history/database/queries.h"
 #include "operations/history/database/time_text.h"
+#include "protocol/codec/districts.h"
 
 namespace nimbara::cli {
 namespace {
@@ -113,6 +114,10 @@ void add_restore_command(CLI::App& app) {
   add_backup_argument(parser, arguments.source);
   parser.add_option("directory", arguments.directory, "The new cluster directory")->required();
   add_time_option(parser, "--at", arguments.time_us, "A time in a continuous backup");
+  parser
+      .add_option("--shard-count", arguments.shard_count,
+                  "Divide the city into this many districts, with borders that follow its load")
+      ->check(CLI::Range(std::size_t{1}, max_shard_count));
   parser
       .add_flag("--lift-later-bans", arguments.lifts_later_bans,
                 "Also undo the bans and allowlist removals after that time")

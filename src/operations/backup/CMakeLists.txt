@@ -1,1 +1,2 @@
-nimbara_add_library(backup nimbara_console nimbara_history_service nimbara_launcher ${ZSTD_LIBRARY})
+nimbara_add_library(backup nimbara_authority_reshard nimbara_console nimbara_history_service nimbara_launcher
+  ${ZSTD_LIBRARY})

@@ -11,6 +11,7 @@
 #include "log_store/replica_storage.h"
 #include "objects/state_codec.h"
 #include "operations/backup/chain_replay.h"
+#include "operations/backup/district_replacement.h"
 #include "operations/backup/game_state_repair.h"
 #include "operations/backup/record_times.h"
 #include "operations/backup/replica_reader.h"
@@ -59,6 +60,16 @@ void skip_original_ids(history::CityState::Shard& shard) {
   state.set_last_counter(skip_numbers(state.last_counter(), max_object_counter));
   state.set_last_session(skip_numbers(state.last_session(), max_session_number));
   shard.authority = Authority(state);
+}
+
+// Another restore of the same city may add shards with the same numbers, so they skip ids too.
+std::vector<std::string> change_shard_count(std::size_t shard_count, history::CityState& state,
+                                            history::Indexer& indexer) {
+  const auto former_count = static_cast<std::uint32_t>(state.get_shards().size());
+  indexer.replace_shards(replace_districts(state, shard_count));
+  for (std::uint32_t shard = former_count; shard < shard_count; ++shard)
+    skip_original_ids(state.get_shard(ShardId{shard}));
+  return describe_districts(state);
 }
 
 // A ban is saved in the character, which an account that is newer than the cut lacks.
@@ -155,11 +166,13 @@ void drop_erased_accounts(const history::ErasureList& erasures, std::int64_t bac
   });
 }
 
-// Also sets the indexes and history_gap_count of `result`.
+// Also sets the indexes, districts and history_gap_count of `result`.
 void write_replicas(storage::FileSystem& file_system, const RestoreOptions& options,
                     const ClusterDirectory& directory, const Deployment& deployment,
                     const AccessRestrictions& restrictions, history::CityState& state,
                     history::Indexer& indexer, RestoreResult& result) {
+  if (options.shard_count)
+    result.districts = change_shard_count(*options.shard_count, state, indexer);
   const storage::Path history_directory = history::get_history_directory(directory.get_root());
   const ShardAddresses addresses = deployment.list_shard_addresses();
   const history::ErasureList erasures = options.read_erasures();

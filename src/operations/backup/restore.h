@@ -24,6 +24,7 @@ struct RestoreOptions {
   // Returns the new cluster's addresses.
   std::function<Deployment(std::size_t shard_count)> make_deployment;
   bool lifts_later_restrictions = false;
+  std::optional<std::size_t> shard_count;  // Without it, the districts stay as they are.
   InterruptionCheck check_interruption;
   // Called before any data is written.
   std::function<void(const RestoreLosses&)> report_losses = [](const RestoreLosses&) {};
@@ -40,6 +41,7 @@ struct RestoreResult {
   AccessRestrictions later_restrictions;  // Between RestoreOptions::time_us and the backup's end.
   MemberChanges later_member_changes;     // Likewise.
   std::vector<console::Member> members;   // None has a token.
+  std::vector<std::string> districts;     // With RestoreOptions::shard_count: their descriptions.
 };
 
 // The cluster has new log ids and credentials, and its sessions are closed. Throws

@@ -204,7 +204,8 @@ void HistoryWriter::set_webhook_cursor(const std::string& name, std::uint64_t se
 
 void HistoryWriter::commit(const std::map<ShardId, ShardCursor>& cursors) {
   begin_transaction();
-  Statement update = database_.prepare("REPLACE INTO shards VALUES (?,?,?,?,?)");
+  database_.execute("DELETE FROM shards");
+  Statement update = database_.prepare("INSERT INTO shards VALUES (?,?,?,?,?)");
   for (const auto& [shard, cursor] : cursors) {
     update.run(shard, cursor.log_id, cursor.log_index, cursor.time_us, cursor.movement_index);
   }

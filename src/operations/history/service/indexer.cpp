@@ -202,6 +202,19 @@ void Indexer::write_checkpoint(ShardId shard) {
 
 LogIndex Indexer::get_checkpoint_index(ShardId shard) { return shards_[shard].checkpoint_index; }
 
+void Indexer::replace_shards(CityState shards) {
+  for (const auto& [shard, cursor] : cursors_) write_movement(shard, cursor.log_index);
+  const std::int64_t time_us = get_latest_time_us();
+  state_ = std::move(shards);
+  shards_.clear();
+  ShardId shard{};
+  for (const CityState::Shard& state : state_.get_shards()) {
+    cursors_.try_emplace(shard, ShardCursor{0, state.get_index(), time_us, state.get_index()});
+    shard = get_successor(shard);
+  }
+  cursors_.erase(cursors_.lower_bound(shard), cursors_.end());
+}
+
 void Indexer::switch_log(ShardId shard, std::uint64_t log_id, std::string_view state) {
   const LogIndex index = state_.get_shard(shard).get_index();
   if (cursors_[shard].log_index != index) {

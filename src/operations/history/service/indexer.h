@@ -43,6 +43,9 @@ class Indexer final : public LogConsumer {
   // Commits, and saves the shard's state. The log need not keep the entries up to it any longer.
   void write_checkpoint(ShardId shard);
   [[nodiscard]] LogIndex get_checkpoint_index(ShardId shard);
+  // In a restore that changes the shard count: replaces the city by `shards`, which have the same
+  // objects. Call switch_log for each afterwards.
+  void replace_shards(CityState shards);
   // After a restore: continues with the log `log_id`, which starts from `state` at the same index.
   void switch_log(ShardId shard, std::uint64_t log_id, std::string_view state);
 

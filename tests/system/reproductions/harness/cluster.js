@@ -26,14 +26,7 @@ export class Cluster extends ProcessGroup {
     cluster.consoleAddress = allocateAddress();
     cluster.writeFiles(files ?? { "world.toml": makeWorldFile(tables, sideM), "scripts/common.lua": COMMON_SCRIPT, "scripts/main.lua": script });
     await requireCommand("init", cluster.directory, "--shard-count", shardCount, "--replicas", cluster.replicas, "--gateways", cluster.gateways);
-    cluster.replicas.forEach((address, index) => cluster.defineReplica(`replica-${index}`, address, Math.floor(index / 3)));
-    for (let index = 0; index < nodeCount; ++index) {
-      const shard = index % shardCount;
-      cluster.commandLines.set(`node-${index}`, ["simulate", "--name", `node-${index}`, "--shard", shard, ...cluster.getAccessOptions(shard, "simulation")]);
-    }
-    cluster.gateways.forEach((address, index) =>
-      cluster.commandLines.set(`gateway-${index}`, ["gateway", "--listen", address, "--threads", 1, ...cluster.getAccessOptions(0, "gateway")]));
-    if (hasConsole) cluster.commandLines.set("console", ["console", cluster.directory, "--listen", cluster.consoleAddress]);
+    cluster.defineProcesses({ shardCount, nodeCount, hasConsole });
     await configureProcesses?.(cluster);
 
     cluster.startProcesses([...cluster.commandLines.keys()]);
@@ -45,6 +38,17 @@ export class Cluster extends ProcessGroup {
     await cluster.applyFiles();
     if (hasConsole) await cluster.waitForConsole();
     return cluster;
+  }
+
+  defineProcesses({ shardCount, nodeCount = shardCount, hasConsole }) {
+    this.replicas.forEach((address, index) => this.defineReplica(`replica-${index}`, address, Math.floor(index / 3)));
+    for (let index = 0; index < nodeCount; ++index) {
+      const shard = index % shardCount;
+      this.commandLines.set(`node-${index}`, ["simulate", "--name", `node-${index}`, "--shard", shard, ...this.getAccessOptions(shard, "simulation")]);
+    }
+    this.gateways.forEach((address, index) =>
+      this.commandLines.set(`gateway-${index}`, ["gateway", "--listen", address, "--threads", 1, ...this.getAccessOptions(0, "gateway")]));
+    if (hasConsole) this.commandLines.set("console", ["console", this.directory, "--listen", this.consoleAddress]);
   }
 
   getShardAddresses(shard) {
