@@ -176,6 +176,45 @@ TEST_F(ReshardingTest, KeepsSlotsRecoveryAccountsAndTheLatestTime) {
   EXPECT_THAT(state.recovery_accounts(), ElementsAre(5));
 }
 
+TEST_F(ReshardingTest, GivesEveryShardTheNewestWorldFields) {
+  merge_state(0, "world_fields { fields { name: 'mayor' value: 'ada' version: 1 } }");
+  merge_state(2, "world_fields { fields { name: 'mayor' value: 'bob' version: 2 } }");
+  for (const Authority& shard : change_shard_count(2)) {
+    const proto::WorldField* field = shard.get_metadata().world_fields.find_field("mayor");
+    ASSERT_NE(field, nullptr);
+    EXPECT_EQ(field->value(), "bob");
+  }
+}
+
+TEST_F(ReshardingTest, KeepsTheRowsOfAnImport) {
+  shards[0].apply_text("reserve_rows { row_keys: '123456789012' }");
+  const auto entry = change_shard_count(4)[0].get_state().rows.find_entry("123456789012");
+  EXPECT_EQ(entry.value_or(RowTable::Entry{}).counter, 13U);
+}
+
+TEST_F(ReshardingTest, DoesNotRestoreAReleasedKey) {
+  move_group(2, 0, 2);
+  ASSERT_EQ(shards[2].apply_operation("release_key { object: 2 }").verdict,
+            proto::VERDICT_ACCEPTED);
+  EXPECT_EQ(change_shard_count(2)[0].find_key_owner("plate:2"), ObjectId{});
+}
+
+TEST_F(ReshardingTest, DeletionNotifiesTheHomeShardOfARetiredId) {
+  const ObjectId id = make_object_id(ShardId{3}, {}, 1);
+  for (std::uint32_t shard = 0; shard < shards.size(); ++shard)
+    merge_state(shard, "definition { retired_shards { shard: 3 home_shard: 1 } }");
+  merge_state(1,
+              fmt::format("objects {{ id: {} session: 2 partition: 1 epoch: 1 }}", to_number(id)));
+  move_group(to_number(id), 1, 0);
+  move_group(to_number(id), 0, 2);
+  shards[2].apply_operation(fmt::format("delete_object {{ object: {} }}", to_number(id)));
+
+  deliver_outbox(2, 1);
+  EXPECT_THAT(shards[1].get_state().tombstones(), testing::IsEmpty());
+  drain_outboxes();
+  for (TestShard& shard : shards) EXPECT_THAT(shard.get_state().tombstones(), testing::IsEmpty());
+}
+
 TEST_F(ReshardingTest, NamesAGroupThatIsTooWide) {
   merge_state(0, R"(
       objects { id: 20 session: 2 epoch: 1 layers: 1 pose {} data { links: 21 } }
