@@ -15,9 +15,10 @@ With `SIGTERM`, and `SIGKILL` 0.3 s later, the same setup stalled for 2.8, 3.7 a
 replicas' start took longer each time, so they had probably not finished their checkpoints. The harness can't wait for an exit,
 and its checker takes the outage for a stall of a drain. `scenarios/stalls/restart_up.js` restarts `nimbara up` instead.
 
-| City, with 1,000 bots on the same four CPUs | Stalls |
+| City, with 1,000 bots on the same four CPUs, without TLS | Stalls |
 |---|---|
 | The demo, with 11,000 roots | 1,377, 1,345 and 1,335 ms |
+| The festival's world, with 60,000 objects and the demo's bots | 1,599, 2,018 and 1,946 ms |
 
 ## A site
 
