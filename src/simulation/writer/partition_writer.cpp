@@ -321,7 +321,7 @@ void PartitionWriter::note_changed_root(const StoreEditor::TouchedObject& touche
   changed_roots_.push_back(
       {touched.id, after != nullptr && (after->pose.position != object->pose.position ||
                                         after->pose.instance != object->pose.instance)});
-  if (changed_roots_.back().is_repositioned) pose_history_.restart_root(*after);
+  if (after != nullptr && changed_roots_.back().is_repositioned) pose_history_.restart_root(*after);
   if (unsent_roots_.insert(touched.id).second && touched.before) {
     proto::Fence& fence = *batch_.add_fences();
     fence.set_object(to_number(touched.id));
