@@ -14,7 +14,21 @@ existed, but their state had to survive a handoff and a takeover.
 Two additions to the validator serve honest clients. If the straight line fails, it walks the capsule along the ground, because late reports cut
 a crest. A vehicle may leave a ramp at its climb rate, which is the lesser of what the slope and the reports show.
 
-In 40 simulated runs at a round trip of 150 ms, 56 of 242,931 honest reports were refused (0.023%). Their causes were not traced.
+In 40 simulated runs at a round trip of 150 ms, 56 of 242,598 honest reports were refused (0.023%). Their causes were not traced.
+
+## Cost
+
+A step that has only the ground nearby skips the substeps. In `level_benchmark`, that cut a step at 8 m/s from 6.8-7.5 µs to 2.3-3.2 µs. The same shortcut gained nothing for
+reports, and was removed there.
+
+The table has a quarter of the festival for 40 s without faults, on three CPUs of a **busy machine**. Flat and level runs alternated.
+
+| Three runs each | Nodes, µs per player-second: flat; level | All servers, cores: flat; level |
+|---|---|---|
+| Without the shortcut | 294, 383, 370; 549, 573, 540 | 0.40, 0.53, 0.53; 0.56, 0.58, 0.55 |
+| With it | 325, 382, 357; 514, 503, 499 | 0.46, 0.54, 0.50; 0.56, 0.55, 0.55 |
+
+Before levels restricted movement, the flat city's nodes took 293, 384 and 369 µs in the first row's rounds.
 
 ## Wrong guesses
 - A body that the server had placed in the air first got no delay. Its client learns that a round trip later, and 259 of 50,000 honest reports were refused.

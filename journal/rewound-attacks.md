@@ -18,7 +18,7 @@ The displayed position decides only whether the aim was good, which an aimbot fa
 A handoff saves the path in the server section. For an NPC on a straight leg it saves nothing, because a rebalancing would otherwise add thousands of transactions; the
 new owner extends the velocity backwards. A takeover loses the path.
 
-In 40 simulated runs at a round trip of 150 ms, 53,100 of 53,105 hits on screen counted.
+In 40 simulated runs at a round trip of 150 ms, 53,357 of 53,362 hits on screen counted.
 
 `before_damage` runs in the transaction that consumes the attack. `on_incapacitation` is a kept call, because a script's `change_health` can cause it in the middle of
 another handler. A message to oneself was rejected: after an error it returns, and waits for an `on_message_return` that nobody has.
