@@ -28,6 +28,7 @@ A step that adopts pose reports is longer or shorter than the mean, depending on
 the mean speed since the last pose limits the velocity.
 
 **Wrong guess:** the first version took the tick gap for the elapsed time, as the predictor always had. Actions take ticks too, so both now use the frame's slot.
+Three more runs after that change had a p50 of 1.9 to 2.4 m, and a p99 of 2.2 to 3.2 m.
 
 The C++ client starts a track at the first request for an object's pose, so the load generator's bots keep none.
 

@@ -116,6 +116,12 @@ await test("docs/blender.md leads from an export to walking, and a player shoots
       // The observer is straight ahead, between the horizon and the center of the window.
       await player.page.mouse.click(480, 230, { button: "right" });
       await waitUntil("the shot has hit", () => observer.self.health === 70);
+
+      await player.page.keyboard.down("w");
+      await waitUntil("the character reports poses", () => ada.velocity.y < 0);
+      await observer.actions.teleport({ x: -20, y: 18 }, ada);
+      await waitUntil("the page has followed the teleport", async () => (await player.readPose()).x < -19);
+      await player.page.keyboard.up("w");
     } finally {
       observer.abortSession();
     }
