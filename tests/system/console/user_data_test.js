@@ -87,7 +87,7 @@ await test("a user's data", async (context) => {
     await user.client.actions.chat(`${MARK} chat`);
     await user.callAction("history", { with: 5550001 });
     await officer.callAction("text", { to: 5550117, text: KEPT_MARK });
-    await runStaffCommand(city, "revive", ACCOUNT, "--reason", `${MARK} reason`);
+    await runStaffCommand(city, "revive", ACCOUNT, "--character", "1", "--reason", `${MARK} reason`);
     await runStaffCommand(city, "token", ACCOUNT);
     await runStaffCommand(city, "revive", "zoe", "--reason", KEPT_MARK);
     const profile = JSON.parse(await requireCommand("profile", city.directory, "--json")).find(({ handler }) => handler.includes("'history'"));
