@@ -72,6 +72,7 @@ struct SimulateArguments {
   LogAccess access;
   std::string node_name;  // Empty: HOST-PID.
   std::optional<ShardId> pinned_shard;
+  int notice_batch_count = 0;
 };
 
 // Returns the number of CPUs in this process's affinity mask.

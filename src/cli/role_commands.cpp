@@ -131,7 +131,8 @@ void run_simulate(const SimulateArguments& arguments) {
       SimulationNodeOptions{
           .replica_addresses = access.replica_addresses,
           .node_name = arguments.node_name.empty() ? make_process_name() : arguments.node_name,
-          .pinned_shard = arguments.pinned_shard});
+          .pinned_shard = arguments.pinned_shard,
+          .notice_batch_count = arguments.notice_batch_count});
 }
 
 std::size_t count_usable_cpus() {

@@ -73,6 +73,8 @@ void add_simulate_command(CLI::App& app) {
           },
           "Serve only this shard. Default: the node pool chooses, and may move the node")
       ->check(CLI::Range(max_shard_count - 1));
+  add_number_option(parser, "--notice-batches", arguments.notice_batch_count, 0, 1'000,
+                    "Extra log records per step and shard, which save actions at once");
 }
 
 void add_gateway_command(CLI::App& app) {

@@ -71,6 +71,7 @@ SimulatedHost& SimulatedCity::add_node() {
   SimulatedHost& host = cluster.add_host(name, Role::simulation);
   const std::uint32_t shard = nodes.size() % logs_.size();
   SimulationNodeOptions options{replica_addresses_[shard], name};
+  options.notice_batch_count = options_.notice_batch_count;
   if (options_.are_nodes_pinned) options.pinned_shard = ShardId{shard};
   if (options_.max_session_id_count) options.max_session_id_count = *options_.max_session_id_count;
   host.start([options](Environment& environment) {

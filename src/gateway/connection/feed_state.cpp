@@ -6,6 +6,7 @@ bool FeedState::apply_update(ShardFeed& feed, const proto::FeedUpdate& update, I
   if (!world.apply_update(feed, update)) return false;
   events.apply_update(feed.shard, update, now, feed.monitor.get_confirmed_time());
   scheduler.record_update(feed.shard, update, now);
+  notices.record_update(update);
   return true;
 }
 

@@ -7,6 +7,7 @@
 #include "gateway/mirror/mirrored_world.h"
 #include "gateway/mirror/trail_store.h"
 #include "gateway/upstream/shard_links.h"
+#include "gateway/view/notice_queue.h"
 #include "gateway/view/round_scheduler.h"
 
 namespace nimbara::gateway {
@@ -28,6 +29,7 @@ struct FeedState {
   EventStore events;
   TrailStore trails;
   RoundScheduler scheduler;
+  NoticeQueue notices;
 };
 
 }  // namespace nimbara::gateway

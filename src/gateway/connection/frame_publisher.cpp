@@ -76,7 +76,19 @@ void FramePublisher::set_welcome(const proto::SessionProof& proof,
   welcome_.set_max_pending_action_count(pending_action_limit);
 }
 
+bool FramePublisher::needs_notice(const Round& round) const {
+  if (std::ranges::binary_search(round.party_ids, lookup_.get_id())) return is_established_;
+  const Object* character = round.observed_poses.empty() ? nullptr : lookup_.find_character();
+  return character != nullptr && is_established_ &&
+         std::ranges::any_of(round.observed_poses, [&](const Pose& pose) {
+           return pose.instance == character->pose.instance &&
+                  get_distance(to_view_units(pose.position),
+                               to_view_units(character->pose.position)) <= view_.get_near_radius();
+         });
+}
+
 bool FramePublisher::needs_round(const Round& round) const {
+  if (round.type == Round::Type::notice) return needs_notice(round);
   const bool is_served = early_slot_ == round.slot;
   if (round.type == Round::Type::early) {
     return is_established_ && !is_served &&
@@ -186,6 +198,7 @@ void FramePublisher::send_frame(const FramePlan& plan, const Object& character,
   }
   events_.get_delivery().write_positions(frame);
   positions_.write_positions(subscription_.get_shards(), frame);
+  frame.set_is_notice(plan.is_notice);
   frame.set_shard(to_number(shard));
   frame.set_slot(to_number(context_.feeds.scheduler.get_slot()));
   frame.set_clock_rate_permille(rate);

@@ -55,6 +55,7 @@ class FramePublisher {
   void publish_round(const std::optional<Round>& round, FrameScratch& scratch, Instant now);
 
  private:
+  [[nodiscard]] bool needs_notice(const Round& round) const;
   [[nodiscard]] std::optional<FramePlan> plan_frame(const Round& round, const Object& character,
                                                     Instant now);
   void send_frame(const FramePlan& plan, const Object& character, FrameScratch& scratch,

@@ -103,10 +103,12 @@ void TileTable::begin_round() {
   changed_indexes_.clear();
 }
 
-std::uint32_t TileTable::end_period() {
+std::uint32_t TileTable::publish_period(bool ends_period) {
   std::erase_if(new_tiles_,
                 [&](const NewTile& tile) { return period_ - tile.period >= max_period_count; });
-  return period_++;
+  published_period_ = period_;
+  if (ends_period) ++period_;
+  return published_period_;
 }
 
 Tile* TileTable::find_tile(const TileKey& key) const {
@@ -137,7 +139,7 @@ void TileTable::hold_tile(Tile& tile) {
   for (ElementState* state = tile.states.data(); const TileMember& member : tile.get_members()) {
     if (member.id != ObjectId{}) {
       copy_step_fields(store_.get_elements()[member.index], *state);
-      state->record_change(period_ - 1);  // That of this round.
+      state->record_change(published_period_);
     }
     ++state;
   }

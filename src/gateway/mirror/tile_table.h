@@ -27,8 +27,9 @@ class TileTable {
   void remove_object(ObjectIndex index);
   // Moves the changed objects to their tiles. The store must not change until the round has ended.
   void begin_round();
-  // Returns the period of the changes since the previous call, for ElementState::get_change_age.
-  std::uint32_t end_period();
+  // Returns the period of the latest changes, for ElementState::get_change_age. With `ends_period`,
+  // later changes belong to the next one.
+  std::uint32_t publish_period(bool ends_period);
 
   // The remaining methods, apart from release_tile, are valid during a round.
   [[nodiscard]] RoundNumber get_round_number() const { return round_number_; }
@@ -93,6 +94,7 @@ class TileTable {
   std::vector<NewTile> new_tiles_;
   RoundNumber round_number_ = 0;
   std::uint32_t period_ = 0;
+  std::uint32_t published_period_ = 0;
   std::uint32_t last_version_ = 1;
   bool has_postures_ = false;
 };

@@ -10,6 +10,9 @@ namespace {
 constexpr std::size_t max_first_frames_per_round = 512;
 // Between the end of a round and one that sends only first frames.
 constexpr Duration join_round_interval = 2ms;
+// A notice costs as much as a frame, and an action in a crowd has about 100 observers. On a gateway
+// with more sessions, only the parties get notices (journal/action-notices.md).
+constexpr std::size_t max_observer_notice_session_count = 256;
 // An early round is suspended at this interval, to check for the awaited steps.
 constexpr Duration early_round_slice = 1ms;
 
@@ -17,11 +20,12 @@ constexpr Duration early_round_slice = 1ms;
 
 Instant RoundPublisher::get_deadline() const {
   const RoundScheduler& scheduler = context_.feeds.scheduler;
-  return std::min(
-      {get_join_round_time(), scheduler.get_deadline(), scheduler.get_early_deadline()});
+  return std::min({get_join_round_time(), get_notice_time(), scheduler.get_deadline(),
+                   scheduler.get_early_deadline()});
 }
 
 void RoundPublisher::start_round(Instant now) {
+  context_.feeds.notices.clear_notices();
   prepare_round(context_.feeds.scheduler.start_round(now), now);
   send_frames(now);
 }
@@ -31,6 +35,11 @@ void RoundPublisher::start_round_if_due(Instant now) {
   if (now >= scheduler.get_deadline()) return start_round(now);
   if (now >= scheduler.get_early_deadline()) {
     prepare_round(scheduler.start_early_round(now), now);
+  } else if (now >= get_notice_time()) {
+    const bool includes_observers =
+        context_.load.session_count <= max_observer_notice_session_count;
+    prepare_round(context_.feeds.notices.start_round(scheduler.get_slot(), includes_observers, now),
+                  now);
   } else if (now >= get_join_round_time()) {
     prepare_round(std::nullopt, now);
   } else {
@@ -96,6 +105,14 @@ Instant RoundPublisher::get_join_round_time() const {
                          connections_.count_connections(ConnectionState::joining) ||
       context_.feeds.scheduler.has_unsent_steps();
   return joined_count == 0 || must_wait ? Instant::max() : join_round_time_;
+}
+
+// While a slot's steps arrive, its round is about to show the actions.
+Instant RoundPublisher::get_notice_time() const {
+  const FeedState& feeds = context_.feeds;
+  const bool must_wait = feeds.scheduler.has_unsent_steps() || feeds.scheduler.is_coalescing() ||
+                         context_.load.delays.is_overloaded();
+  return must_wait ? Instant::max() : feeds.notices.get_deadline();
 }
 
 // New sessions are appended to the established ones, so first frames come last.

@@ -39,6 +39,7 @@ class RoundPublisher {
   };
 
   [[nodiscard]] bool is_early_round() const { return round_ && round_->type == Round::Type::early; }
+  [[nodiscard]] Instant get_notice_time() const;
   [[nodiscard]] Instant get_join_round_time() const;
   // Without `round` it sends only first frames.
   void prepare_round(std::optional<Round> round, Instant now);

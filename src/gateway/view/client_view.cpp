@@ -23,7 +23,8 @@ void ClientView::write_frame(ViewWorkspace& workspace, FramePlan plan, const Obj
   FrameScope scope = make_scope(workspace, viewer);
   scope.character = workspace.world.get_store().get_index(character);
   scope.period_count = std::clamp(workspace.period - near_period_, 1U, max_period_count);
-  if (plan.has_near_set || plan.is_first_frame) near_period_ = workspace.period;
+  if ((plan.has_near_set && !plan.is_notice) || plan.is_first_frame)
+    near_period_ = workspace.period;
   freeze_outdated_copies(scope);
   ++workspace.frame_number;
   workspace.output.truncate_bytes(0);
@@ -49,8 +50,8 @@ void ClientView::write_frame(ViewWorkspace& workspace, FramePlan plan, const Obj
   }
   *frame.mutable_view() = workspace.output.get_bytes();
   if ((plan.has_near_set || plan.is_first_frame) && workspace.world.get_tiles().has_postures()) {
-    posture_layer_.write_postures(scope, near_radius_ > 0 ? near_radius_ : policy_.near_radius,
-                                  sent_center_, *frame.mutable_postures());
+    posture_layer_.write_postures(scope, get_near_radius(), sent_center_,
+                                  *frame.mutable_postures());
   }
 }
 

@@ -16,6 +16,10 @@ class ClientView {
       : policy_(policy), positions_(positions), base_layer_(world.get_tiles()) {}
 
   [[nodiscard]] std::size_t count_objects() const { return base_layer_.count_objects(); }
+  // Of the latest near set, in view units.
+  [[nodiscard]] float get_near_radius() const {
+    return near_radius_ > 0 ? near_radius_ : policy_.near_radius;
+  }
   // Returns whether a frame would withhold a group in range until its feeds agree.
   [[nodiscard]] bool has_withheld_group(ViewWorkspace& workspace, const Object& viewer);
   // Sets Frame.view and Frame.postures. A view may omit any number of rounds.

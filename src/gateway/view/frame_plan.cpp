@@ -3,7 +3,9 @@
 namespace nimbara::gateway {
 
 FramePlan make_frame_plan(const ViewPolicy& policy, const Round& round, std::uint64_t phase) {
-  FramePlan plan{.has_near_set = true, .has_tile_updates = round.is_full};
+  FramePlan plan{.has_near_set = true,
+                 .is_notice = round.type == Round::Type::notice,
+                 .has_tile_updates = round.is_full};
   if (round.is_full) plan.mid_rows = plan.far_rows = RowSelection::all;
   for (const Slot slot : round.due_slots) {
     const std::uint64_t age = to_number(round.slot) - to_number(slot);

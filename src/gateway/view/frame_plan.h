@@ -16,6 +16,7 @@ enum class RowSelection : std::uint8_t {
 
 struct FramePlan {
   bool has_near_set = false;
+  bool is_notice = false;     // The next frame repeats its near rows.
   bool is_throttled = false;  // The client is short of bandwidth, and gets no inspection change.
   // Everything that the client may have had in view on another gateway enters.
   bool is_first_frame = false;

@@ -18,7 +18,8 @@ std::size_t find_cell(std::int32_t coordinate, std::int32_t tile_coordinate) {
 
 }  // namespace
 
-void NearSelector::begin_round(Slot slot, std::uint32_t period) {
+void NearSelector::begin_round(Slot slot, std::uint32_t period, bool omits_early_steps) {
+  omits_early_steps_ = omits_early_steps;
   slot_ = slot;
   period_ = period;
   grids_.clear();
@@ -54,11 +55,13 @@ std::span<const NearObject> NearSelector::select_objects(const ViewPolicy& polic
   const auto convert = [&](RowField field) {
     return static_cast<float>(static_cast<std::int32_t>(state[field]));
   };
+  const bool is_omitted = omits_early_steps_ && state.has_stepped_in(get_successor(slot_));
+  const std::uint32_t change_age = is_omitted ? max_period_count : state.get_change_age(period_);
   return {convert(x_field),
           convert(y_field),
           convert(z_field),
           {.element = element,
-           .change_age = static_cast<std::uint8_t>(state.get_change_age(period_)),
+           .change_age = static_cast<std::uint8_t>(change_age),
            .has_stepped = state.has_stepped_in(slot_),
            .has_links = state.has_links()}};
 }

@@ -29,8 +29,8 @@ struct NearQuery {
 
 class NearSelector {
  public:
-  // `period` has the latest changes.
-  void begin_round(Slot slot, std::uint32_t period);
+  // `period` has the latest changes. An early step is one of the slot after `slot`.
+  void begin_round(Slot slot, std::uint32_t period, bool omits_early_steps);
   // Returns the changed objects up to the distance of the required number of objects that have
   // stepped, plus the margin. Those of a tile are adjacent. The result is valid until the next
   // call. `radius` is the previous distance of this view, or 0, and becomes the new one.
@@ -61,6 +61,7 @@ class NearSelector {
 
   Slot slot_{};
   std::uint32_t period_ = 0;
+  bool omits_early_steps_ = false;
   std::vector<Grid> grids_;  // By Tile::near_selector_index.
   std::vector<GridEntry> entries_;
   std::vector<std::uint32_t> offsets_;  // Into entries_.

@@ -11,7 +11,8 @@ namespace nimbara::gateway {
 struct Round {
   enum class Type : std::uint8_t {
     complete,
-    early,  // For the sessions that show none of awaited_partitions. A complete round follows.
+    early,   // For the sessions that show none of awaited_partitions. A complete round follows.
+    notice,  // Between two steps, for the parties and the observers of saved actions.
   };
   struct AwaitedPartition {
     ShardId shard{};
@@ -28,6 +29,10 @@ struct Round {
   Instant first_step_time;  // The earliest receipt of a step that this round sends.
   std::vector<AwaitedPartition> awaited_partitions;
   bool has_only_awaited_steps = false;  // No other batch has followed the slot's first early round.
+
+  // Of a notice round.
+  std::vector<ObjectId> party_ids;   // Ascending.
+  std::vector<Pose> observed_poses;  // Of the parties; empty if only they get a notice.
 };
 
 }  // namespace nimbara::gateway

@@ -7,7 +7,8 @@ constexpr unsigned min_eager_view_count = 6;
 
 }  // namespace
 
-void TileEncoder::begin_round(Slot slot) {
+void TileEncoder::begin_round(Slot slot, bool has_few_views) {
+  has_few_views_ = has_few_views;
   slot_ = slot;
   buffer_.truncate_bytes(0);
   entries_.clear();
@@ -38,7 +39,7 @@ TileEncoder::NearRows TileEncoder::open_near_rows(Tile& tile, const TileSnapshot
   if (!first_row) {
     first_row = near_rows_.size();
     near_rows_.resize(near_rows_.size() + tile.states.size());
-    if (base.use_count() >= min_eager_view_count && &base != empty_snapshot_) {
+    if (!has_few_views_ && base.use_count() >= min_eager_view_count && &base != empty_snapshot_) {
       // In a crowd most rows are needed, and in this order their states load without a miss.
       for (std::uint32_t element = 0; element < tile.states.size(); ++element) {
         if (tile.states[element].get_version() == 0) continue;

@@ -60,7 +60,7 @@ class TileEncoder {
   explicit TileEncoder(MirroredWorld& world) : world_(world) {}
 
   // Invalidates all earlier results.
-  void begin_round(Slot slot);
+  void begin_round(Slot slot, bool has_few_views);
   // It has the bytes of every range.
   [[nodiscard]] const ByteBuffer& get_buffer() const { return buffer_; }
   [[nodiscard]] const SnapshotPointer& get_empty_snapshot() const { return empty_snapshot_; }
@@ -101,6 +101,7 @@ class TileEncoder {
   MirroredWorld& world_;
   SnapshotPointer empty_snapshot_ = make_empty_snapshot();
   Slot slot_{};
+  bool has_few_views_ = false;
   ByteBuffer buffer_;
   std::vector<CacheEntry> entries_;  // By TileSnapshot::cache_index.
   std::vector<NearRow> near_rows_;

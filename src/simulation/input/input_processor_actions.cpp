@@ -187,6 +187,7 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
       return;
     }
     if (is_overdue) writer_.mark_overdue();
+    if (Slot{action.due_slot()} > context_.get_current_slot()) writer_.request_notice();
     // The next action may run before refresh_character.
     if (writer_.get_store().get(id).pose != previous_pose) controller.mark_repositioned();
     scripts_.get_actions().finish_action(id);

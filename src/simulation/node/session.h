@@ -21,6 +21,7 @@ class Session {
   // Sets the fields that tell a leader which grants and which definition the session has.
   void write_resume_position(proto::Attach& attach) const;
   [[nodiscard]] std::uint32_t get_allocated_id_count() const { return context_.last_counter; }
+  void set_notice_batch_count(int count) { context_.notice_batch_count = count; }
   [[nodiscard]] bool is_attached() const { return context_.outbox.is_attached(); }
   // The partitions keep stepping, up to max_unsaved_step_count, until the next resume.
   void suspend();

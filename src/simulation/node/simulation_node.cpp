@@ -233,6 +233,7 @@ void SimulationNode::handle_attached(const proto::Attached& attached) {
     assignment_deadline_ = Instant::max();
     session_ = std::make_unique<simulation::Session>(environment_, shard_->link, clock_,
                                                      shard_->ghost_feed, levels_, attached);
+    session_->set_notice_batch_count(options_.notice_batch_count);
   }
   session_->resume(attached);
   next_heartbeat_time_ = {};

@@ -29,6 +29,10 @@ struct SimulationNodeOptions {
   std::optional<ShardId> pinned_shard;  // Without it, the node pool chooses the shard.
   // A session that has allocated this many ids is replaced. No poll uses up the remaining ones.
   std::uint32_t max_session_id_count = max_object_counter - (1U << 24U);
+  // The batches per slot that all partitions of a shard may add, to save actions before the step.
+  // They shorten an action's latency by up to a slot. The default is 0, because each costs a
+  // commit; set 48 if the log has spare CPU time (journal/action-notices.md).
+  int notice_batch_count = 0;
 };
 
 // Keeps a session attached to the log's leader, and opens a new one when it closes. In a city with

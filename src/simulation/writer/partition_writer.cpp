@@ -118,7 +118,9 @@ Sequence PartitionWriter::send_batch(proto::BatchType type, Slot slot) {
   highest_tick_ = std::max({Tick{to_number(slot)}, get_successor(highest_tick_), early_tick_});
   if (context_.writer_with_unsent_ids == this) context_.writer_with_unsent_ids = nullptr;
   read_roots_.clear();
-  const bool is_overdue = std::exchange(flush_time_, Instant::max()) != Instant::max();
+  flush_time_ = Instant::max();
+  if (type == proto::BATCH_ACTIONS) action_batch_time_ = context_.environment.get_time();
+  const bool is_overdue = std::exchange(is_overdue_, false);
   batch_.mutable_header()->set_has_overdue_action(is_overdue && type == proto::BATCH_ACTIONS);
   last_batch_sequence_ = context_.outbox.send_record(take_record(type, slot, highest_tick_),
                                                      std::exchange(consumed_messages_, {}));
@@ -178,6 +180,13 @@ void PartitionWriter::mark_overdue() {
   const Duration interval = context_.step_duration / flush_phase_count;
   const Duration next_phase_time = (context_.get_world_time() / interval + 1) * interval;
   flush_time_ = std::min(flush_time_, context_.clock.get_instant(next_phase_time));
+  is_overdue_ = true;
+}
+
+void PartitionWriter::request_notice() {
+  const int batch_count = context_.notice_batch_count / std::max(1, context_.map.partitions_size());
+  if (batch_count == 0 || clock_rate_permille_ < 1'000 || !has_unsent_changes()) return;
+  flush_time_ = std::min(flush_time_, action_batch_time_ + context_.step_duration / batch_count);
 }
 
 void PartitionWriter::flush_changes(std::span<const ObjectId> roots) {

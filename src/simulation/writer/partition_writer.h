@@ -106,6 +106,9 @@ class PartitionWriter {
   void flush_transactions();
   // The batch has an action that missed its step. Flush it at get_flush_time.
   void mark_overdue();
+  // The batch has a player's action. If the log can afford another record, flush it at
+  // get_flush_time.
+  void request_notice();
   [[nodiscard]] Instant get_flush_time() const { return flush_time_; }
   // Like flush_transactions, if an unsent transaction has changed or read one of `roots`. A refusal
   // is then saved before the state that caused it can change.
@@ -152,6 +155,8 @@ class PartitionWriter {
   proto::Batch batch_;
   Sequence last_batch_sequence_{};  // Of send_batch.
   Instant flush_time_ = Instant::max();
+  bool is_overdue_ = false;
+  Instant action_batch_time_;  // Of the latest BATCH_ACTIONS.
   std::size_t transaction_byte_count_ = 0;
   HashSet<ObjectId> unsent_roots_;  // Fenced or created by batch_.
   HashSet<ObjectId> read_roots_;    // The parties of its transactions.

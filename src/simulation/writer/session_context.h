@@ -31,7 +31,8 @@ struct SessionContext {
   game::Content content{definition};  // That of the running scripts.
   ScriptLibrary scripts;
   bool are_gateways_overloaded = false;  // As in the latest HeartbeatReply.
-  Duration log_delay{};  // StepWindow::get_log_delay of the partition that was polled last.
+  Duration log_delay{};        // StepWindow::get_log_delay of the partition that was polled last.
+  int notice_batch_count = 0;  // As in SimulationNodeOptions.
   std::uint64_t target_request_count = 0;
   Duration step_duration = Duration{1s} / std::max(1U, definition.tick_hz());
   proto::PartitionMap map;
