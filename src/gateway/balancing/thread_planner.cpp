@@ -17,14 +17,14 @@ constexpr double growth_cpu_share = 0.7;
 constexpr Duration growth_delay = 3s;  // Outlasts a burst of logins.
 // Below this share of sessions_per_thread, the mirror is the cost, which each thread would repeat.
 constexpr double min_occupancy = 0.125;
-// A round delays its last client by its duration. A thread for the sake of that latency needs free
-// CPUs, and enough sessions to pay for its feed.
-constexpr Duration growth_round_duration = 11ms;
+// A round delays its last client by its duration. A further thread costs a feed, a mirror and the
+// moves of many sessions, so it must shorten the rounds by this much, on free CPUs.
+constexpr Duration min_round_gain = 9ms;
 constexpr double min_round_cpu_share = 0.8;
 constexpr double min_occupancy_for_latency = 0.35;
 // The load of the remaining threads after a reduction is at most this.
 constexpr double reduced_cpu_share = 0.5;
-constexpr Duration reduced_round_duration = 8ms;
+constexpr Duration reduced_round_duration = 12ms;
 constexpr double reduced_occupancy = 0.85;
 constexpr Duration reduction_delay = 30s;
 
@@ -73,7 +73,7 @@ void ThreadCountPlanner::record_load(std::size_t session_count, const ThreadLoad
       static_cast<double>(session_count) / static_cast<double>(sessions_per_thread_);
   const auto count = static_cast<double>(thread_count_);
   const bool is_busy = load.cpu_share > growth_cpu_share && demand >= min_occupancy * (count + 1);
-  const bool has_long_rounds = load.round_duration > growth_round_duration &&
+  const bool has_long_rounds = load.round_duration > min_round_gain * (count + 1) &&
                                load.round_cpu_share >= min_round_cpu_share &&
                                demand >= min_occupancy_for_latency * (count + 1);
   const bool can_lengthen_rounds =

@@ -142,17 +142,17 @@ TEST_F(GatewayThreadsTest, StartsAThreadForFewSessionsOnASlowCpu) {
   EXPECT_EQ(get_metric("gateway_threads"), 2);
 }
 
-// A round takes 16 ms, which is a third of a CPU.
+// A round takes 20 ms, which is 40% of a CPU.
 TEST_F(GatewayThreadsTest, StartsAThreadForLongRoundsOnlyOnFreeCpus) {
   start_threaded_gateway();
   log_in_crowds(crowd_size);
   gateway_->cpu_share = 0.5;
-  gateway_->send_duration = 1ms;
+  gateway_->send_duration = 1'250us;
   cluster_.run_for(10s);
   EXPECT_EQ(get_metric("gateway_threads"), 1);
 
   gateway_->cpu_share = 1;
-  gateway_->send_duration = 2ms;
+  gateway_->send_duration = 2'500us;
   for (int count = 0; count < 15; ++count) {
     cluster_.run_for(4s);
     EXPECT_EQ(get_metric("gateway_threads"), 2);
