@@ -84,6 +84,8 @@ The [manual](../docs) describes the present.
 - [Gateways by area inside a shard](gateway-areas.md)
 - [Dividing the city among gateways](gateway-scale-out.md)
 - [Gateway threads](gateway-threads.md)
+- [What a client costs a gateway](gateway-profile.md)
+- [Action notices](action-notices.md)
 - [When a gateway reads its players](player-reads.md)
 - [Selecting and encoding a client's updates](view-encoding.md)
 - [Views as layered streams of shared bytes](layered-streams.md)
