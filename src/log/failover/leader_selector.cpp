@@ -35,8 +35,8 @@ LeaderSelector::LeaderSelector(Environment& environment, raft::Node& node, std::
 void LeaderSelector::handle_probe(const std::string& address, const proto::LinkProbe& probe) {
   const auto voter = voters_.find(address);
   if (voter == voters_.end()) return;
-  prober_.handle_probe(address, probe);
   const Instant now = environment_.get_time();
+  prober_.handle_probe(address, probe, now);
   voter->second.report = probe;
   voter->second.report_time = now;
   if (Term{probe.transfer().term()} > transfer_term_) adopt_transfer(probe.transfer(), now);
@@ -120,7 +120,7 @@ void LeaderSelector::update_report(const raft::Status& status, LogIndex applied_
   report_.set_lateness_us(to_microseconds(std::max(prober_.get_lateness(), get_stage_lateness_())));
   report_.set_peer_distance_us(to_microseconds(measure_distance_(now)));
   report_.clear_quorum_delay_us();
-  if (const std::optional<Duration> delay = prober_.get_quorum_delay()) {
+  if (const std::optional<Duration> delay = prober_.get_quorum_delay(now)) {
     report_.set_quorum_delay_us(to_microseconds(*delay));
   }
   if (now >= announcement_end_time_) report_.clear_transfer();

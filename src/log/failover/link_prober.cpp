@@ -28,11 +28,11 @@ void LinkProber::set_peers(const std::vector<std::string>& addresses) {
   for (const std::string& address : addresses) links_.try_emplace(address);
 }
 
-void LinkProber::handle_probe(const std::string& address, const proto::LinkProbe& probe) {
+void LinkProber::handle_probe(const std::string& address, const proto::LinkProbe& probe,
+                              Instant now) {
   const auto entry = links_.find(address);
   if (entry == links_.end()) return;
   Link& link = entry->second;
-  const Instant now = environment_.get_time();
   if (probe.needs_high_rate()) request_expiry_time_ = now + request_duration;
   const std::int64_t receipt_time_us =
       to_microseconds(now.time_since_epoch() - monitor_.get_recent_work());
@@ -45,7 +45,7 @@ void LinkProber::handle_probe(const std::string& address, const proto::LinkProbe
       std::chrono::microseconds{receipt_time_us - std::min(probe.echo_time_us(), receipt_time_us)};
   link.round_trips.add_sample(now, round_trip);
   const Duration increase = round_trip - std::exchange(link.last_round_trip, round_trip);
-  if (increase > min_stall_duration + get_send_work()) {
+  if (increase > min_stall_duration + get_send_work(now)) {
     stall_expiry_time_ = now + high_rate_duration;
   }
 }
@@ -71,8 +71,7 @@ Instant LinkProber::poll(const proto::LinkProbe& report) {
   return std::min(probe_time_, sample_time);
 }
 
-std::optional<Duration> LinkProber::get_quorum_delay() const {
-  const Instant now = environment_.get_time();
+std::optional<Duration> LinkProber::get_quorum_delay(Instant now) const {
   std::vector<Duration> delays{Duration{}};  // This replica's own.
   for (const auto& [address, link] : links_) {
     if (const std::optional<Duration> tail = link.round_trips.get_tail(now))
@@ -81,11 +80,11 @@ std::optional<Duration> LinkProber::get_quorum_delay() const {
   const std::size_t quorum_index = (links_.size() + 1) / 2;
   if (quorum_index >= delays.size()) return std::nullopt;
   std::ranges::sort(delays);
-  return std::max(delays[quorum_index] - get_send_work(), Duration{});
+  return std::max(delays[quorum_index] - get_send_work(now), Duration{});
 }
 
-Duration LinkProber::get_send_work() const {
-  return send_work_.get_tail(environment_.get_time()).value_or(Duration{});
+Duration LinkProber::get_send_work(Instant now) const {
+  return send_work_.get_tail(now).value_or(Duration{});
 }
 
 }  // namespace nimbara

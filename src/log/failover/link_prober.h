@@ -18,12 +18,12 @@ class LinkProber {
 
   // `addresses` are those of the other voters.
   void set_peers(const std::vector<std::string>& addresses);
-  void handle_probe(const std::string& address, const proto::LinkProbe& probe);
+  void handle_probe(const std::string& address, const proto::LinkProbe& probe, Instant now);
   // Call it first in each Process::poll. Each probe is `report` with the prober's fields added.
   [[nodiscard]] Instant poll(const proto::LinkProbe& report);
 
   // Returns the tail of the round trip to the nearest majority, or nullopt if too few peers answer.
-  [[nodiscard]] std::optional<Duration> get_quorum_delay() const;
+  [[nodiscard]] std::optional<Duration> get_quorum_delay(Instant now) const;
   [[nodiscard]] Duration get_lateness() const { return monitor_.get_lateness(); }
 
  private:
@@ -34,7 +34,7 @@ class LinkProber {
     std::optional<std::int64_t> echo_offset_us;
   };
 
-  [[nodiscard]] Duration get_send_work() const;
+  [[nodiscard]] Duration get_send_work(Instant now) const;
 
   Environment& environment_;
   SendProbe send_probe_;
