@@ -31,9 +31,10 @@ class RecoveryRun {
         city_(seed, world_.get_record(),
               {.node_count = shard_count_ + 1, .are_nodes_pinned = true}) {}
 
-  RecoveryRunResult simulate() && {
+  // With `is_loss_local`, no other shard can learn of the lost records.
+  RecoveryRunResult simulate(bool is_loss_local = false) && {
     city_.cluster.run_for(scheduler_.draw_duration(2s, 4s));
-    force_recoveries();
+    force_recoveries(is_loss_local);
     // The verification must survive a leader change of any shard.
     city_.cluster.run_for(scheduler_.draw_duration(1s, 2s));
     if (const auto* leader = city_.find_leader(draw_shard());
@@ -59,7 +60,18 @@ class RecoveryRun {
  private:
   ShardId draw_shard() { return static_cast<ShardId>(scheduler_.draw_number() % shard_count_); }
 
-  void force_recoveries() {
+  void separate_shards() {
+    for (const SimulatedCity::Replica& source : city_.replicas) {
+      for (const SimulatedCity::Replica& destination : city_.replicas) {
+        if (source.shard != destination.shard)
+          city_.cluster.get_network().block(*source.host, *destination.host);
+      }
+    }
+    city_.cluster.run_for(300ms);
+  }
+
+  void force_recoveries(bool is_loss_local) {
+    if (is_loss_local) separate_shards();
     std::set<ShardId> shards{draw_shard()};
     if (scheduler_.draw_number() % 2 == 0) shards.insert(draw_shard());
     std::map<ShardId, LogIndex> survivor_indexes;
@@ -75,6 +87,7 @@ class RecoveryRun {
       city_.cluster.run_for(
           scheduler_.draw_duration(0s, scheduler_.draw_number() % 2 == 0 ? 100ms : 2s));
     }
+    if (is_loss_local) city_.cluster.run_for(200ms);
     for (const auto& [shard, index] : survivor_indexes)
       result_.has_lost_records |= city_.get_log(shard).get_last_index() > index;
     for (SimulatedCity::Replica& replica : city_.replicas) {
@@ -83,6 +96,10 @@ class RecoveryRun {
         replace_disk(replica);
         replica.options.is_recovery_forced = true;
       }
+    }
+    if (is_loss_local) {
+      city_.cluster.run_for(16s);  // The blocked connections time out, and drop their messages.
+      city_.cluster.get_network().heal();
     }
     for (SimulatedCity::Replica& replica : city_.replicas) {
       if (shards.contains(replica.shard)) replica.host->restart();
@@ -264,8 +281,17 @@ TEST(RandomRecoveryTest, ResumesExactlyInAConsistentCutAndIsRepairableOtherwise)
   fmt::print("{} runs resumed after a loss, and {} stayed fenced and needed {} repairs\n",
              lossy_resumption_count, fenced_count, repair_count);
   if (seed_count < default_seed_count) return;
-  EXPECT_GT(lossy_resumption_count, 0U);
   EXPECT_GT(repair_count, 0U);
+}
+
+TEST(RandomRecoveryTest, ResumesAfterALossThatNoOtherShardHasSeen) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    const RecoveryRunResult result = RecoveryRun(seed).simulate(/*is_loss_local=*/true);
+    EXPECT_THAT(result.violations, testing::IsEmpty());
+    EXPECT_TRUE(result.has_lost_records);
+    EXPECT_TRUE(result.has_resumed);
+  }
 }
 
 std::string find_first_violation(std::string_view planted_bug) {
