@@ -63,6 +63,27 @@ Commit 620626d3 has all but the last two rows. Its runs had seeds 9411 to 9413, 
 
 The run at 60% had 8,477 switches during its load, while its gateways added threads under the steal.
 
+Commit 4ea101d1 has every change, and the gateways' cheaper frames. It alternated with b6f8b341 on an idle host, with 20 cores for the servers of both
+and seeds 9421 to 9423. A limit of 80 s ended two checks, whose figures are missing.
+
+| Load | Measure | b6f8b341 | 4ea101d1 |
+|---|---|---|---|
+| `one_shard_10x` | Players online | 3,051 at the limit of 25 s | 6,898 after 5 s; all within 10 s |
+| | Leader's feed stage, share of a CPU | 99% | 50% |
+| 60% of it, twice | Until the connections are stable, s | 29, 40 | 7, 8 |
+| | Login p99, ms | 8,219 | 4,258; 4,215 |
+| | Switches, with moves between threads | 17,793 | 6,858; 7,003 |
+| | Slow verdicts; divisions into areas | 14, 37; 3, 4 | 1, 1; 1, 1 |
+| | Partitions | 53, 54 | 24, 27 |
+| | Observer p99, ms | 84 | 85; 127 |
+| | µs per player-second: servers; bots | 2,076; 1,085 | 2,147, 2,271; 1,114, 1,189 |
+
+With 10,000 players the machine was 90% busy, and the clients still changed connections after 30 s. The remaining switches at 6,000 fit the 18 starts of
+threads, of which some fell into the load, because the setup is now shorter.
+
+On separate machines with 1 to 57% steal, 8df99da8 logged in 10,000 players with a p99 of 7.0 s. They then switched 35,301 times in 40 s, leaving slow
+gateways and returning. **That oscillation was not reproduced on one machine.**
+
 The machine matters more than any of these changes. On six idle Intel Xeon vCPUs, b6f8b341 served 15% of `one_shard_10x` at a p99 of 62 to 66 ms, with
 797 to 918 µs in gateways, 245 to 283 in replicas, 190 to 208 in nodes and 650 to 710 in bots.
 
