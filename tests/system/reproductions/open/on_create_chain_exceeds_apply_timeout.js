@@ -1,9 +1,9 @@
-// The on_create of each of 200 placements uses its two neighbours in a ring, which are in other districts. The handlers
+// The on_create of each of 400 placements uses its two neighbours in a ring, which are in other districts. The handlers
 // run one after another, so `apply` exceeds its default timeout. --control has one district.
 import assert from "node:assert/strict";
 import { Cluster, IS_CONTROL, expectEqual, runCommand } from "../harness/index.js";
 
-const STOP_COUNT = 200;
+const STOP_COUNT = 400;
 const cluster = await Cluster.start({ shardCount: IS_CONTROL ? 1 : 4, tables: `
 [types.stop]
 kind = "prop"
