@@ -82,7 +82,8 @@ With 10,000 players the machine was 90% busy, and the clients still changed conn
 threads, of which some fell into the load, because the setup is now shorter.
 
 On separate machines with 1 to 57% steal, 8df99da8 logged in 10,000 players with a p99 of 7.0 s. They then switched 35,301 times in 40 s, leaving slow
-gateways and returning. **That oscillation was not reproduced on one machine.**
+gateways and returning. **That oscillation was not reproduced on one machine.** A client that leaves a slow gateway repeatedly now makes no planned move for 64 s,
+whose effect there was not measured.
 
 The machine matters more than any of these changes. On six idle Intel Xeon vCPUs, b6f8b341 served 15% of `one_shard_10x` at a p99 of 62 to 66 ms, with
 797 to 918 µs in gateways, 245 to 283 in replicas, 190 to 208 in nodes and 650 to 710 in bots.

@@ -119,7 +119,10 @@ bool SwitchPolicy::take_swap(const GatewayConnection& active) {
   departure_interval_ =
       std::clamp(2 * departure_interval_, min_departure_interval, max_departure_interval);
   departure_time_ = now + departure_interval_ + chooser_.draw_delay(departure_interval_ / 2);
-  move_time_ = std::max(move_time_, now + min_move_interval);
+  // After a repeated departure, an early return would probably cause the next one.
+  const bool is_repeated = departure_interval_ > min_departure_interval;
+  move_time_ =
+      std::max(move_time_, now + (is_repeated ? max_departure_interval : min_move_interval));
   return true;
 }
 

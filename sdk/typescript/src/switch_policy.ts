@@ -139,7 +139,8 @@ export class SwitchPolicy {
       ? Math.min(2 * this.#departureInterval, MAX_DEPARTURE_INTERVAL)
       : MIN_DEPARTURE_INTERVAL;
     this.#departureTime = now + this.#departureInterval * (1 + Math.random() / 2);
-    this.moveTime = Math.max(this.moveTime, now + MIN_MOVE_INTERVAL);
+    // After a repeated departure, an early return would probably cause the next one.
+    this.moveTime = Math.max(this.moveTime, now + (isRepeated ? MAX_DEPARTURE_INTERVAL : MIN_MOVE_INTERVAL));
     return true;
   }
 

@@ -95,6 +95,20 @@ TEST_P(SlowGatewayTest, NobodyMovesWhileAThirdOfOneGatewaysClientsAreSlow) {
   EXPECT_EQ(count_events(Event::switched), 0U);
 }
 
+TEST_F(SlowGatewayFixture, ClientsThatLeaveTwiceStayAway) {
+  for (int count = 0; count < 2; ++count) {
+    slow_faults.front().apply_to(first_);
+    run_players(5s);
+    ASSERT_EQ(count_sessions(first_), 0U);
+    SlowFault{}.apply_to(first_);
+    run_players(count == 0 ? 20s : 50s);
+  }
+  std::size_t max_switch_count = 0;
+  for (const Player& player : players_)
+    max_switch_count = std::max(max_switch_count, player.count_events(Event::switched));
+  EXPECT_EQ(max_switch_count, 3U);  // Away, back and away.
+}
+
 INSTANTIATE_TEST_SUITE_P(Faults, SlowGatewayTest,
                          testing::Values(get_fault("delay"), get_fault("loss_with_fast_retransmit"),
                                          get_fault("steal")),
