@@ -39,8 +39,16 @@ class BodyMover {
   }
 
   void move_horizontally(Vector3 displacement, bool follows_ground) {
+    const Vector3 start = position_;
+    const double max_distance = get_distance({}, displacement) + 0.5;
     visit_substeps(displacement, [&](Vector3 substep) {
-      if (!take_substep(position_ + substep)) return false;
+      const std::optional<Vector3> result = plan_substep(position_ + substep);
+      // A push out of a surface adds no speed. The first one always applies, so that it frees the
+      // body.
+      if (!result || (position_ != start &&
+                      get_distance(start, {result->x, result->y, start.z}) > max_distance))
+        return false;
+      position_ = *result;
       if (!follows_ground) return true;
       if (const auto ground_height = find_walkable_height(step_height))
         move_vertically(std::min(*ground_height - position_.z, 0));

@@ -128,6 +128,14 @@ TEST_F(CapsuleControllerTest, BodyInsideAWallLeavesItOnlyOnItsOwnSide) {
   EXPECT_LT(to_meters(body_.position.x), -1.9);
 }
 
+TEST_F(CapsuleControllerTest, PushOutOfAWallAddsNoSpeed) {
+  restart_on_profile({{-50, 10}, {50, 10}});
+  add_profile({{0.05, 10}, {0.05, 20}});
+  walk_for(step_duration, -8);
+  EXPECT_LT(body_.position.x, 0);
+  EXPECT_GE(body_.position.x, to_quanta(-0.4));
+}
+
 TEST_F(CapsuleControllerTest, RandomWalkPassesNoSurfaceAndNeverHovers) {
   double total_distance_m = 0;
   for (std::uint32_t seed = 1; seed <= 40; ++seed) {
