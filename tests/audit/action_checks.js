@@ -73,7 +73,7 @@ export class ActionChecks {
     const expectedChanges = isSuccess ? listExpectedChanges(this.replay, actor, action) : [];
     const teleports = this.replay.loans.listTeleports(operations);
     for (const { update } of operations) {
-      if (update?.pose && !ACTIONS_THAT_SET_POSITIONS.has(name) && !teleports.has(update.object)) this.#checkPosition(name, update);
+      if (update?.pose && !ACTIONS_THAT_SET_POSITIONS.has(name) && !teleports.has(update.object)) this.#checkPosition(name, update, actor);
     }
     if (action) this.#checkAction(transaction, actor, action);
     const changes = applyTransaction();
@@ -103,9 +103,11 @@ export class ActionChecks {
     ];
   }
 
-  #checkPosition(name, { object: id, pose }) {
+  // On a level, a grapple moves its target to exactly the actor's position.
+  #checkPosition(name, { object: id, pose }, actor) {
     const { x = 0, y = 0, z = 0 } = pose.position ?? {};
-    const object = this.replay.objects.get(id);
+    const isPulled = name === "grapple" && this.replay.definition.levels?.some(({ instance = 0 }) => instance === (pose.instance ?? 0));
+    const object = isPulled ? actor : this.replay.objects.get(id);
     if (x !== object.x || y !== object.y || z !== object.z)
       this.report("P3", `${name} displaces ${id}`);
   }

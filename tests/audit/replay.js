@@ -12,9 +12,14 @@ const MAX_UNCONFIRMED_STEP_COUNT = 8;
 const GENESIS_SESSION = 1;
 const MAX_SESSION = 2 ** 26 - 1;
 const MAX_COUNTER = 2 ** 28 - 1;
+const MOMENTUM_STEP_COUNT_WIDTH = 9;
 const MOMENTUM_STEP_COUNT_SHIFT = 14;
 const STEPS_PER_SECOND = 20;
 const MAX_USUAL_STEP_INTERVAL_MS = 200;
+
+function isNpc({ kind }) {
+  return kind === Kind.KIND_NPC_PEDESTRIAN || kind === Kind.KIND_NPC_VEHICLE;
+}
 
 export class Replay extends ObjectTable {
   shard = 0; // Of the latest entry, as is `index`.
@@ -321,6 +326,7 @@ export class Replay extends ObjectTable {
     for (const object of batch.changedObjects) {
       this.#advanceTick(object, batch.tick);
       this.#checkGroupOwner(object);
+      if (isNpc(object)) this.#trackRoute(object);
       if (object.holder === "0") this.observer.handleChange(object, true);
     }
   }
@@ -365,7 +371,7 @@ export class Replay extends ObjectTable {
     object.heading = row.heading ?? object.heading;
     if (row.posture) object.posture = formatPosture(row.posture);
     object.last_move_sequence += Number(row.move_sequence_increase ?? 0);
-    if (object.kind === Kind.KIND_NPC_PEDESTRIAN || object.kind === Kind.KIND_NPC_VEHICLE) {
+    if (isNpc(object)) {
       this.#checkMovementGap(object);
       object.movementTime = this.wallTime;
     }
@@ -375,7 +381,7 @@ export class Replay extends ObjectTable {
   #checkSpeed({ id, kind, links, vx, vy, vz, server_state, motion_state }) {
     const speed = ((Math.hypot(vx, vy, vz) - 1) * STEPS_PER_SECOND) / QUANTA_PER_METER;
     const isWalking = kind === Kind.KIND_PLAYER_CHARACTER && links.length === 0;
-    const hasMomentum = isWalking && Number(motion_state.counters) >> MOMENTUM_STEP_COUNT_SHIFT > 0;
+    const hasMomentum = isWalking && BigInt.asUintN(MOMENTUM_STEP_COUNT_WIDTH, BigInt(motion_state.counters ?? 0) >> BigInt(MOMENTUM_STEP_COUNT_SHIFT)) > 0n;
     const momentum = hasMomentum && decodeMessage("ServerState", server_state).momentum_mm_per_s;
     if (vz > 0 && kind === Kind.KIND_PLAYER_CHARACTER && !this.definition.flight_ceiling_m)
       this.observer.report("P3", `character ${id} flies`);
@@ -384,9 +390,21 @@ export class Replay extends ObjectTable {
     }
   }
 
-  // The NPCs never stop.
-  #checkMovementGap({ id, movementTime }) {
-    if (!(this.wallTime - movementTime > MAX_USUAL_STEP_INTERVAL_MS)) return;
+  // An NPC stops only at the last waypoint of a route without a wander area, until it gets another.
+  #trackRoute(npc) {
+    const { waypoints = [], wander_radius, is_wandering_city } = decodeMessage("ServerState", npc.server_state).route ?? {};
+    if (waypoints.length > 0 || wander_radius || is_wandering_city) {
+      if (npc.hasArrived) npc.movementTime = this.wallTime;
+      Object.assign(npc, { hasArrived: false, routeEnd: waypoints.at(-1) });
+    } else if (npc.routeEnd) {
+      const { x = 0, y = 0, z = 0 } = npc.routeEnd;
+      this.#checkMovementGap(npc);
+      npc.hasArrived = Math.hypot(x - npc.x, y - npc.y, z - npc.z) <= QUANTA_PER_METER / 100;
+    }
+  }
+
+  #checkMovementGap({ id, movementTime, hasArrived }) {
+    if (hasArrived || !(this.wallTime - movementTime > MAX_USUAL_STEP_INTERVAL_MS)) return;
     this.observer.checkDelay(
       "P10",
       () => `the next step of NPC ${id}`,
