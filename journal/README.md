@@ -49,6 +49,7 @@ The [manual](../docs) describes the present.
 - [Taking the input relay and the feed off the apply thread](replica-stages.md)
 - [Dormant objects](dormant-objects.md)
 - [Records and indexes](records-and-indexes.md)
+- [Import, erasure and world fields](import-and-erasure.md)
 - [Removing tombstones](tombstone-removal.md)
 - [Bounded work: messages, grants, snapshots and sizes](bounded-work.md)
 

@@ -77,6 +77,8 @@ void RowReader::read_file(const std::string& name, std::istream& stream,
     return mistakes_.push_back(
         {name, 0, "expected a name that ends with .jsonl, .ndjson, .json, .csv or .tsv"});
   }
+  if (stream.peek() == std::istream::traits_type::eof())
+    return mistakes_.push_back({name, 0, "the file is empty"});
   while (mistakes_.size() < max_mistake_count) {
     const std::size_t previous_mistake_count = mistakes_.size();
     try {

@@ -286,6 +286,7 @@ TEST_F(ImportTest, NamesLineAndCauseOfEachMistake) {
        ":1: the JSON is nested more than 32 levels"},
       {"a.jsonl", std::string(max_row_byte_count + 1, ' '), ":1: the line exceeds 4194304 bytes"},
       {"a.json", "[{}]", ":1: expected one whole JSON object on each line"},
+      {"a.csv", "", ": the file is empty"},
       {"a.xlsx", "", ": expected a name that ends with"},
   };
   for (const auto& [name, text, expected_error] : cases)

@@ -1,6 +1,7 @@
 #include "operations/history/service/history_eraser.h"
 
 #include <algorithm>
+#include <array>
 
 namespace nimbara::history {
 
