@@ -29,3 +29,6 @@ its backup was the next input. The times are those of the whole command, with th
 | 1 to 4 | 8.0, 8.1, 8.0 | 566 | 136,153 to 157,976 |
 | 4 to 2 | 7.7, 7.0, 6.7 | 573 | 291,326 and 308,674 |
 | 2 to 4 | 8.3, 6.4, 7.1 | 586 | 135,458 to 157,119 |
+
+An imported city of 100,000 offline characters and 500,000 records with two indexes took 11.3, 10.5 and 11.2 s for those steps, in one run each, and up to 729 MiB.
+Shard 0 kept all of its records.
