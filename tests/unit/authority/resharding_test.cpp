@@ -27,6 +27,7 @@ class ReshardingTest : public testing::Test, protected TestCity {
   // The first call converts `shards`, and each later one the previous result.
   std::vector<Authority>& change_shard_count(std::size_t shard_count) {
     std::vector<const Authority*> former_shards;
+    former_shards.reserve(result_.size());
     for (const Authority& shard : result_) former_shards.push_back(&shard);
     if (result_.empty()) {
       for (const TestShard& shard : shards) former_shards.push_back(&shard.authority);
