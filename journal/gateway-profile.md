@@ -69,6 +69,9 @@ awaited partition. Each view remembers the period of its latest near set, so it 
 
 A shard whose feed lags by 150 ms still slows all frames of a thread whose rounds exceed 15 ms, because that thread takes the lag for its own.
 
+Seed 288 of the simulator then found an older defect. A round for a late step selected the objects whose tick was below the highest slot, but ticks run ahead of slots.
+The mid tier of such a partition stood still while its steps were late. The round now selects by the slot of each object's latest step.
+
 ## Outdated copies
 
 The mirror keeps a removed root until it is located, and no frame may show that copy's state. Two fixes had compared its distance with the radii, but only the

@@ -101,8 +101,7 @@ SnapshotPointer TileEncoder::select_rows(const Tile& tile, const TileSnapshot& b
   const TileSnapshot& present = *tile.snapshot;
   const auto is_selected = [&](std::size_t element) {
     const ElementState& state = present.states[element];
-    const auto tick_lead = static_cast<std::int32_t>(state[tick_field] - to_number(slot_));
-    return state.has_links() || (rows == RowSelection::late && tick_lead < 0) ||
+    return state.has_links() || (rows == RowSelection::late && !state.has_stepped_in(slot_)) ||
            !base.has_version_of(state, element);
   };
   std::size_t selected_count = 0;
