@@ -69,3 +69,39 @@ and a gateway thread was declared slow 170 times.
 
 Under the load of run 2, the leader's feed thread used 0.83 of a core and its apply thread 0.77. The log had 5,000 entries per second from 83 partitions. The gateways used
 23 cores in 49 threads, which is 115 µs per client and slot, and steal took 0 to 3.9 of a gateway's 8 vCPUs.
+
+### After the changes to logins
+
+Commit 8df99da8 has the first changes of [mass-login.md](mass-login.md). These runs had new machines of the same sizes, and one more of 4 vCPUs for the
+console and a continuous backup. The bots had 9 machines, and 8 in run 5. **All three runs fail, and the bots' lag makes all three invalid.**
+
+| | Run 3 | Run 4 | Run 5 |
+|---|---|---|---|
+| Shards; seed; load, s | 1; 9503; 40 | 4; 9504; 40 | 1; 9505; 75, with faults |
+| Login p99, s | 7.0 | 5.1 | 4.3 |
+| Observer p99, ms | 387 | 2,574 | Infinite |
+| Lowest clock rate; view completeness | 0.991; 0.980 | 0.939; 0.960 | 0.157; 0.629 |
+| Longest stall, ms | 1,665 | 9,448 | Infinite |
+| `commit`; `frame_wait`; `frame_round` p99, ms | 156; 25; 37 | 143; 131; 46 | |
+| Gateway switches during the load | 35,301 | 42,593 | 51,175 |
+| Bots' lag p99, ms | 5.8 | 13.8 | 886 |
+| Lost transactions; false takeovers | 0; 0 | 0; 0 | 0; 0 |
+
+Steal on the gateways was 1 to 57% in run 3, and the leader logged 105 times that clients had left a slow gateway thread. The gateways used 21 cores there, and 31 with four shards.
+The history ended at most 1 s behind the log, and each backup verified.
+
+| Fault of run 5 | Recovery of its objects, ms | Longest stall, ms |
+|---|---|---|
+| A machine with 2 nodes paused for 5 s | 1,205 | 11,776 |
+| 2 of 12 nodes killed | 1,105 | 6,175 |
+| Power loss of a gateway | | 8,832 |
+| Power loss of the leader | | Some inputs had no result by the end |
+
+The first three stalls are of players that the fault did not touch. Two load machines lost up to two thirds of their CPU time to steal, which may explain them.
+**The city did not recover from the leader's loss in the remaining 30 s.** Another replica led within 0.5 s, but its feed thread stayed at 0.98 of a core and its apply thread at 0.92,
+and 8 subscribers were paused. The guess is that resubscriptions and switches keep requesting snapshots, as in the mass login.
+
+Run 5 also has 1,954 clients whose last balance or inventory differs from the log's (P13), and runs 4 and 5 have objects missing from views (P23). Stalled clients
+would explain both, but the histories were not kept, so that is not confirmed.
+
+**Question.** Do those differences remain if the city has a minute without input to recover from the leader's loss?
