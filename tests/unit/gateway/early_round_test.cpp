@@ -82,5 +82,22 @@ TEST_F(EarlyRoundTest, ViewerOfBothShardsMissesNoStepOfEither) {
   }
 }
 
+// The pause leaves the slots of shard 1 behind those of shard 0, and its ticks are ahead of both.
+TEST_F(EarlyRoundTest, ShardWithALateClockUpdatesTheMidTier) {
+  const ObjectId npc =
+      place_object(get_log().add_object(proto::KIND_PROP, make_pose(2'060, 0, 1)), 1);
+  get_shard(1).tick_lead = 1'000;
+  shard_hosts_[1]->pause();
+  cluster_.run_for(6s);
+  shard_hosts_[1]->resume();
+  east_->post_command([](Client& client) { client.send_move({}, 0); });
+  // Their rounds would update every object.
+  for (const std::size_t shard : {0, 2}) shard_hosts_.at(shard)->pause();
+  cluster_.run_for(2s);
+  east_->updates.clear();
+  cluster_.run_for(2s);
+  EXPECT_GE(east_->updates[npc].size(), 10U);
+}
+
 }  // namespace
 }  // namespace nimbara

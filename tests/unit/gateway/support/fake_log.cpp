@@ -225,7 +225,7 @@ Instant FakeLog::poll() {
   step_objects();
   proto::FeedUpdate update;
   update.mutable_batch()->set_partition(1);
-  update.mutable_batch()->set_tick(slot_);
+  update.mutable_batch()->set_tick(slot_ + tick_lead);
   update.mutable_batch()->set_slot(slot_);
   update.mutable_batch()->set_clock_rate_permille(1'000);
   broadcast_update(update);
@@ -328,11 +328,11 @@ void FakeLog::apply_input(const proto::Input& input) {
 
 void FakeLog::step_objects() {
   for (auto& [id, object] : objects_) {
-    if (edited_ids_.contains(id)) object.tick = Tick{slot_};
+    if (edited_ids_.contains(id)) object.tick = Tick{slot_ + tick_lead};
     if (object.pose.velocity == Vector3{} && !rows_.contains(id)) continue;
     MovementRow& row = rows_[id];
     row.id = id;
-    apply_movement(row, Tick{slot_}, object);
+    apply_movement(row, Tick{slot_ + tick_lead}, object);
   }
 }
 

@@ -70,6 +70,7 @@ class FakeLog final : public Process {
   [[nodiscard]] bool is_finished() const override { return false; }
 
   proto::WorldDefinition definition;
+  std::uint64_t tick_lead = 0;  // Of each step's tick over its slot.
   bool drops_inputs = false;
   bool sends_move_deadlines = false;
   std::vector<proto::Input> received_inputs;
