@@ -32,12 +32,26 @@ bundle_libraries() {
   done
 }
 
+# The binary embeds the play page, which bundles these npm packages.
+stage_npm_licenses() {
+  local license_directory=$1/share/doc/nimbara/licenses/npm package
+  for package in three three-mesh-bvh; do
+    install -D -m 644 "node_modules/$package/LICENSE" "$license_directory/$package"
+  done
+  # This package has no license file: its two notices are the header comments of its sources.
+  mkdir "$license_directory/@bufbuild"
+  awk 'FNR == 1 { is_header = 1 } is_header { is_header = sub(/^\/\/ ?/, ""); print is_header ? $0 : "" }' \
+    node_modules/@bufbuild/protobuf/dist/esm/{wire/varint,index}.js |
+    cat - /usr/share/common-licenses/Apache-2.0 > "$license_directory/@bufbuild/protobuf"
+}
+
 stage_files() {
   local prefix=$1
   install -D --strip "$binary" "$prefix/bin/nimbara"
   install --strip "$bench_binary" "$prefix/bin/nimbara-bench"
   install packaging/reclaim_hook.sh "$prefix/bin/nimbara-reclaim-hook"
   bundle_libraries "$prefix"
+  stage_npm_licenses "$prefix"
   install -D -m 644 packaging/systemd/* -t "$prefix/lib/systemd/system"
   install -D -m 644 packaging/sysusers.conf "$prefix/lib/sysusers.d/nimbara.conf"
   install -D -m 644 packaging/environment/* -t "$prefix/share/nimbara/environment"

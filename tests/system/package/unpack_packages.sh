@@ -1,9 +1,10 @@
 #!/bin/bash
 # Usage: unpack_packages.sh NIMBARA_BINARY DIRECTORY. Builds both packages, unpacks them to
-# DIRECTORY/tarball and DIRECTORY/deb, and checks their libraries and systemd units.
+# DIRECTORY/tarball and DIRECTORY/deb, and checks their libraries, licenses and systemd units.
 set -euo pipefail
 directory=$2
-"$(dirname "$0")/../../../packaging/build_packages.sh" "$1" "$directory"
+repository_root=$(realpath "$(dirname "$0")/../../..")
+"$repository_root/packaging/build_packages.sh" "$1" "$directory"
 cd "$directory"
 mkdir tarball
 tar --extract --strip-components=1 --directory tarball --file nimbara-*.tar.gz
@@ -22,6 +23,22 @@ check_libraries() {
   if grep -vE '^\s*lib(c|m|resolv|dl|pthread|rt)\.so' <<< "$libraries"; then
     fail "$1 depends on the libraries above, which are neither bundled nor glibc's"
   fi
+}
+
+# Prints the name of each npm package from which esbuild reads a source of the play page.
+list_bundled_packages() (
+  cd "$repository_root"
+  flock sdk/typescript node_modules/.bin/esbuild web/play/main.ts --bundle --format=esm \
+    --log-level=warning --outfile="$directory/play.js" --metafile="$directory/play.json"
+  grep -oP 'node_modules/\K(@[^/]+/)?[^/]+' "$directory/play.json" | sort -u
+)
+
+check_npm_licenses() {
+  local package
+  for package in $bundled_packages; do
+    grep -qE '^Copyright .*[0-9]{4}' "$1/share/doc/nimbara/licenses/npm/$package" ||
+      fail "$1 lacks the license of the npm package $package, which the play page bundles"
+  done
 }
 
 # With --help the subcommand and its options are parsed, and nothing runs.
@@ -54,8 +71,10 @@ check_reload_commands() {
   done
 }
 
+bundled_packages=$(list_bundled_packages)
 for prefix in "$directory/tarball" "$directory/deb/usr"; do
   check_libraries "$prefix"
+  check_npm_licenses "$prefix"
   check_units "$prefix"
   check_restart_policy "$prefix"
   check_reload_commands "$prefix"
