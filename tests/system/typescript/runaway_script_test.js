@@ -6,7 +6,8 @@ import { test } from "node:test";
 import { Client } from "@nimbara/client";
 import { LocalCity, waitUntil } from "./local_city.js";
 
-test("a flood of endless handlers does not stall one node after another", async () => {
+// Returns the set of the actions' result codes.
+async function runFlood(...tokenOptions) {
   const city = new LocalCity();
   const clients = [];
   try {
@@ -19,8 +20,7 @@ test("a flood of endless handlers does not stall one node after another", async 
     fs.writeFileSync(path.join(city.directory, "scripts/spin.lua"), source);
     await waitUntil("the script is loaded", () => city.output.includes("as version 2"));
     for (const account of ["ada", "bob", "cy"]) {
-      // An overloaded node would refuse most of the actions of an unprivileged player.
-      const token = await city.createToken(account, "--privileged");
+      const token = await city.createToken(account, ...tokenOptions);
       clients.push(await Client.connect({ gateways: city.gateways, token }));
     }
 
@@ -31,11 +31,21 @@ test("a flood of endless handlers does not stall one node after another", async 
     }
 
     await waitUntil("every action has a result", () => codes.length === 180, 180_000);
-    assert.deepEqual(new Set(codes), new Set(["script_error"]));
     assert.match(city.output, /\[script\] scripts\/spin.lua:3: the script exceeds the limit/);
     assert.match(city.output, /\[script\] scripts\/coffee.lua:\d+: ada entered the plaza/);
+    return new Set(codes);
   } finally {
     clients.forEach((client) => client.abortSession());
     await city.stop();
   }
+}
+
+test("a flood of endless handlers does not stall one node after another", async () => {
+  assert.deepEqual(await runFlood("--privileged"), new Set(["script_error"]));
+});
+
+test("an unprivileged flood of endless handlers gets only errors and refusals", async () => {
+  const codes = await runFlood();
+  codes.delete("rate_limited"); // An overloaded node refuses their late actions.
+  assert.deepEqual(codes, new Set(["script_error"]));
 });
