@@ -15,7 +15,7 @@ const EXPECTED_ENDPOINTS = {
   integration: ["events", "invoke", "session"],
   viewer: VIEWER,
   moderator: MODERATOR,
-  administrator: [...MODERATOR, "acknowledge", "delete", "dismiss", "drain", "invoke", "mint", "spawn", "token"],
+  administrator: [...MODERATOR, "acknowledge", "delete", "dismiss", "drain", "erase", "invoke", "mint", "spawn", "token"],
 };
 
 // Returns the status. Unlike fetch, it can set Host.

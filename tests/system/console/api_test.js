@@ -167,7 +167,7 @@ async function testRecords(context, city, ada) {
 
 async function testAdministration(context, city, ada) {
   await context.test("the CLI has the same functions", async () => {
-    assert.match((await city.runStaffCommand("players")).stdout, /^ID +KIND +ACCOUNT +POSITION\n\d+ +player +ada /);
+    assert.match((await city.runStaffCommand("players")).stdout, /^ID +KIND +TYPE +ACCOUNT +POSITION\n\d+ +player +character +ada /);
     const mint = ["mint", "ada", "--amount", "2", "--reason", "café", "--idempotency-key", "cli-1"];
     for (let count = 0; count < 2; ++count) {
       await waitUntil("mint has a result", async () => (await city.runStaffCommand(...mint)).stdout === "mint: OK");

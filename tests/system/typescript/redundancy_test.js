@@ -30,7 +30,8 @@ function createPair(context) {
   }
   const indexes = [];
   const pair = new GatewayPair(
-    { addresses: ["ws://gateway.invalid"], token: "", silenceTimeout: 290, Socket },
+    { gateways: ["ws://gateway.invalid"], token: "", WebSocket: Socket },
+    {},
     { handleFrame: ({ index }) => indexes.push(index), endSession: assert.fail },
   );
   context.after(() => pair.closeConnections());
