@@ -21,8 +21,11 @@ Inputs waited behind 8 unsaved steps of each partition, and behind requests that
 | `StepWindow` slows the clock, and clients batch their inputs | No result in 15 s. Busy notices and heartbeats alone exceeded the capacity. |
 | Busy notices and contacts share the poll's time, requests back off, and 3 steps follow a late one | 5.3 s |
 | A record's handlers share one time | 4.9 s |
+| Later features | 4.6 or 5.4 s, depending on the commit |
+| Idle components read no clock, and a poll's components share one time | 3.7 s; 3.7 to 5.1 s with seeds 1 to 12 |
+| The check for slow machines uses the last poll's time | 3.2 s; 3.2 to 4.8 s with seeds 1 to 12 |
 
-The last two rows partly reflect the cost model, in which only clock reads take time. At twice the capacity in messages, the waits
+The rows from 5.3 s on reflect the cost model (the last two entirely), in which only clock reads take time. At twice the capacity in messages, the waits
 are 2.4 to 2.8 s. Steps at half of the measured delay were rejected unmeasured: a disk that syncs in 0.5 s would cut the rate from 80% to 20%.
 
 ## Gateways

@@ -76,6 +76,7 @@ void TargetLocator::handle_answer(ShardId source, const proto::LocationAnswer& a
 }
 
 Instant TargetLocator::poll() {
+  if (query_times_.empty()) return Instant::max();
   const Instant now = environment_.get_time();
   const auto get_query_time = [&] {
     return query_times_.empty() ? Instant::max() : query_times_.begin()->first;

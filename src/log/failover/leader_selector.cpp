@@ -23,7 +23,7 @@ constexpr int deviation_factor = 3;
 
 LeaderSelector::LeaderSelector(Environment& environment, raft::Node& node, std::string address,
                                LinkProber::SendProbe send_probe,
-                               std::function<Duration()> get_stage_lateness,
+                               std::function<Duration(Instant)> get_stage_lateness,
                                std::function<Duration(Instant)> measure_distance)
     : environment_(environment),
       node_(node),
@@ -64,8 +64,8 @@ void LeaderSelector::handle_cpu_wait(const std::string& address, Duration cpu_wa
 }
 
 Instant LeaderSelector::poll(LogIndex applied_index) {
-  const Instant deadline = prober_.poll(report_);
   const Instant now = environment_.get_time();
+  const Instant deadline = prober_.poll(report_, now);
   if (now < comparison_time_) return deadline;
   comparison_time_ = now + log_timing.comparison_interval;
   const raft::Status status = node_.get_status();
@@ -117,7 +117,8 @@ void LeaderSelector::update_report(const raft::Status& status, LogIndex applied_
   report_.set_is_candidate(status.is_verified && !candidacy_backoff_.is_holding(now) &&
                            status.synced_index >= earlier_status.last_index &&
                            applied_index >= earlier_status.commit_index);
-  report_.set_lateness_us(to_microseconds(std::max(prober_.get_lateness(), get_stage_lateness_())));
+  report_.set_lateness_us(
+      to_microseconds(std::max(prober_.get_lateness(), get_stage_lateness_(now))));
   report_.set_peer_distance_us(to_microseconds(measure_distance_(now)));
   report_.clear_quorum_delay_us();
   if (const std::optional<Duration> delay = prober_.get_quorum_delay(now)) {

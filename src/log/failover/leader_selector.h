@@ -18,7 +18,8 @@ class LeaderSelector {
   // `get_stage_lateness` returns how long the leader's other threads wait for a CPU.
   // `measure_distance` is that of DistanceMeter.
   LeaderSelector(Environment& environment, raft::Node& node, std::string address,
-                 LinkProber::SendProbe send_probe, std::function<Duration()> get_stage_lateness,
+                 LinkProber::SendProbe send_probe,
+                 std::function<Duration(Instant)> get_stage_lateness,
                  std::function<Duration(Instant)> measure_distance);
 
   void handle_probe(const std::string& address, const proto::LinkProbe& probe);
@@ -64,7 +65,7 @@ class LeaderSelector {
   raft::Node& node_;
   std::string address_;
   LinkProber prober_;
-  std::function<Duration()> get_stage_lateness_;
+  std::function<Duration(Instant)> get_stage_lateness_;
   std::function<Duration(Instant)> measure_distance_;
   std::map<std::string, Voter> voters_;  // Empty unless this replica is one of at least three.
   proto::LinkProbe report_;

@@ -18,9 +18,7 @@ constexpr std::int64_t max_time_us = to_microseconds(Duration::max());
 }  // namespace
 
 LinkProber::LinkProber(Environment& environment, SendProbe send_probe)
-    : environment_(environment),
-      send_probe_(std::move(send_probe)),
-      monitor_(environment, probe_interval) {}
+    : send_probe_(std::move(send_probe)), monitor_(environment, probe_interval) {}
 
 void LinkProber::set_peers(const std::vector<std::string>& addresses) {
   std::erase_if(links_,
@@ -50,9 +48,8 @@ void LinkProber::handle_probe(const std::string& address, const proto::LinkProbe
   }
 }
 
-Instant LinkProber::poll(const proto::LinkProbe& report) {
+Instant LinkProber::poll(const proto::LinkProbe& report, Instant now) {
   const Instant sample_time = monitor_.poll();
-  const Instant now = environment_.get_time();
   if (std::exchange(has_just_sent_, false)) send_work_.add_sample(now, monitor_.get_recent_work());
   if (now >= probe_time_) {
     proto::LinkProbe probe = report;

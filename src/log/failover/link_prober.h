@@ -20,7 +20,7 @@ class LinkProber {
   void set_peers(const std::vector<std::string>& addresses);
   void handle_probe(const std::string& address, const proto::LinkProbe& probe, Instant now);
   // Call it first in each Process::poll. Each probe is `report` with the prober's fields added.
-  [[nodiscard]] Instant poll(const proto::LinkProbe& report);
+  [[nodiscard]] Instant poll(const proto::LinkProbe& report, Instant now);
 
   // Returns the tail of the round trip to the nearest majority, or nullopt if too few peers answer.
   [[nodiscard]] std::optional<Duration> get_quorum_delay(Instant now) const;
@@ -36,7 +36,6 @@ class LinkProber {
 
   [[nodiscard]] Duration get_send_work(Instant now) const;
 
-  Environment& environment_;
   SendProbe send_probe_;
   LatenessMonitor monitor_;
   std::map<std::string, Link> links_;

@@ -14,9 +14,9 @@ void PeerLossMonitor::record_contact(Role role) {
   prober_.record_presence(role);
 }
 
-void PeerLossMonitor::poll(ShardLinks& links) {
+void PeerLossMonitor::poll(ShardLinks& links, Instant now) {
   evaluate_probe(links);
-  probe_missing_peers(links);
+  probe_missing_peers(links, now);
 }
 
 void PeerLossMonitor::evaluate_probe(ShardLinks& links) {
@@ -34,8 +34,7 @@ void PeerLossMonitor::evaluate_probe(ShardLinks& links) {
 }
 
 // The shards that the leader reaches are probed too, since a successor may lack those.
-void PeerLossMonitor::probe_missing_peers(const ShardLinks& links) {
-  const Instant now = environment_.get_time();
+void PeerLossMonitor::probe_missing_peers(const ShardLinks& links, Instant now) {
   if (std::exchange(has_gateway_contact_, false))
     absence_detector_.restart_timeout(Role::gateway, now);
   if (std::exchange(has_node_contact_, false))

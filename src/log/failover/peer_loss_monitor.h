@@ -19,14 +19,14 @@ class PeerLossMonitor {
   // `role` is Role::gateway or Role::simulation.
   void record_contact(Role role);
   // Call it in each poll of a leader.
-  void poll(ShardLinks& links);
+  void poll(ShardLinks& links, Instant now);
   [[nodiscard]] std::optional<std::string> take_successor() {
     return std::exchange(successor_, std::nullopt);
   }
 
  private:
   void evaluate_probe(ShardLinks& links);
-  void probe_missing_peers(const ShardLinks& links);
+  void probe_missing_peers(const ShardLinks& links, Instant now);
 
   Environment& environment_;
   const Authority& authority_;

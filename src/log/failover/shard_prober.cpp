@@ -126,7 +126,7 @@ void ShardProber::handle_message(ConnectionId connection, std::string_view bytes
 }
 
 Instant ShardProber::poll() {
-  if (environment_.get_time() >= get_deadline()) finish_round();
+  if (round_ && environment_.get_time() >= get_deadline()) finish_round();
   return get_deadline();
 }
 

@@ -117,12 +117,12 @@ std::vector<SessionId> SessionTable::collect_sending_sessions(Environment& envir
 
 // A record that is no batch has slot 0.
 bool SessionTable::can_await_heartbeat(const proto::BatchHeader& header) const {
+  if (header.slot() == 0) return false;
   const Duration reply_time =
       std::chrono::microseconds{proposer_.get_world_time_us()} + node_heartbeat_interval;
   const std::int64_t reply_slot =
       reply_time / coordinator::get_step_duration(authority_.get_metadata());
-  return header.slot() != 0 &&
-         std::cmp_greater_equal(header.slot(), reply_slot - max_unreported_slot_count);
+  return std::cmp_greater_equal(header.slot(), reply_slot - max_unreported_slot_count);
 }
 
 void SessionTable::send_saved(SessionId session) {

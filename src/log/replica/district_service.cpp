@@ -113,8 +113,7 @@ void DistrictService::subscribe_components(RecordSubscribers& subscribers) {
   subscribers.subscribe(after_grants, targets_);
 }
 
-Instant DistrictService::poll() {
-  const Instant now = environment_.get_time();
+Instant DistrictService::poll(Instant now) {
   searcher_.erase_abandoned_searches(now);
   const Instant local_deadline =
       std::min({slot_reporter_.poll(now), slots_.poll(now), claims_.poll(now), filler_.poll(now),

@@ -41,7 +41,7 @@ class DistrictService {
   void handle_disconnect(ConnectionId connection);
   // For a connection that get_links owns.
   void handle_link_message(ConnectionId connection, std::string_view bytes);
-  [[nodiscard]] Instant poll();
+  [[nodiscard]] Instant poll(Instant now);
 
   [[nodiscard]] ShardLinks& get_links() { return links_; }
   [[nodiscard]] const OutboxSender& get_outbox() const { return outbox_; }

@@ -111,8 +111,7 @@ void LeaderService::handle_disconnect(ConnectionId connection) {
   districts_.handle_disconnect(connection);
 }
 
-Instant LeaderService::poll() {
-  const Instant now = environment_.get_time();
+Instant LeaderService::poll(Instant now) {
   // In this order, a woken character gets its pending messages, such as a ban, before its login.
   const Instant delivery_deadline =
       std::min({growth_.poll(now), sessions_.poll(now), dispatcher_.poll(now)});
@@ -125,7 +124,7 @@ Instant LeaderService::poll() {
   if (std::optional<proto::Record> record = coordinator_.poll(now)) {
     proposer_.propose(std::move(*record));
   }
-  return std::min({delivery_deadline, coordinator_.get_next_poll_time(), districts_.poll(),
+  return std::min({delivery_deadline, coordinator_.get_next_poll_time(), districts_.poll(now),
                    gateways_.poll(now), proposer_.poll(now)});
 }
 

@@ -41,7 +41,7 @@ class LeaderService {
   void handle_applied(const proto::Record& record, const ApplyResult& result) {
     subscribers_.publish_record(record, result);
   }
-  [[nodiscard]] Instant poll();
+  [[nodiscard]] Instant poll(Instant now);
   // Passes the remaining inputs to the relay, and closes the links to other shards.
   void end_leadership();
 

@@ -366,11 +366,9 @@ void ReplicaPeers::check_partial_messages(Instant now) {
 void ReplicaPeers::dial_peer(const Link& link) {
   if (link.address == address_) return;
   Peer& peer = peers_[link];
+  if (!peer.connections.empty() || peer.dialled_connection != ConnectionId{}) return;
   const Instant now = environment_.get_time();
-  if (!peer.connections.empty() || peer.dialled_connection != ConnectionId{} ||
-      now < peer.next_dial_time) {
-    return;
-  }
+  if (now < peer.next_dial_time) return;
   peer.next_dial_time = now + redial_interval;
   peer.dialled_connection = environment_.dial(link.address);
   connections_[peer.dialled_connection] = {link, now + silence_timeout};

@@ -87,7 +87,7 @@ class ReplicaProcess::Implementation final : public RecordLog {
         selector_(
             environment, node_, options_.address,
             std::bind_front(&ReplicaPeers::send_probe, &peers_),
-            [this] { return service_.get_stage_lateness(); },
+            [this](Instant now) { return service_.get_stage_lateness(now); },
             [this](Instant now) { return service_.measure_peer_distance(now); }),
         stream_server_(environment, authority_, identity_, directory,
                        options_.raft.retained_byte_count),

@@ -79,7 +79,7 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
   }
 
   void handle_applied(LogIndex index, const proto::Record& record, const ApplyResult& result) {
-    if (events_.take_slow_machine_check(environment_.get_time())) {
+    if (events_.take_slow_machine_check(poll_time_)) {
       events_.handle_slow_machines(describe_machines());
     }
     events_.handle_applied(index, record, result, /*is_logged=*/leader_.has_value());
@@ -148,16 +148,20 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
           shard::max_mailbox_byte_count);
       restart_leader_service();
     }
+    Instant leader_deadline = Instant::max();
     if (leader_) {
+      const Instant now = environment_.get_time();
       // Gateways wait for their snapshots in turn.
       if (feed_.is_sending_large_snapshot()) peer_loss_monitor_.record_contact(Role::gateway);
-      peer_loss_monitor_.poll(leader_->get_districts().get_links());
+      peer_loss_monitor_.poll(leader_->get_districts().get_links(), now);
+      leader_deadline = leader_->poll(now);
     }
-    const Instant deadline =
-        std::min({prober_.poll(), leader_ ? leader_->poll() : Instant::max(),
-                  fenced_leader_ ? fenced_leader_->poll() : Instant::max(), stages_.poll()});
+    const Instant deadline = std::min({prober_.poll(), leader_deadline,
+                                       fenced_leader_ ? fenced_leader_->poll() : Instant::max()});
+    poll_time_ = environment_.get_time();
+    const Instant stage_deadline = stages_.poll(poll_time_);
     flush_messages();
-    return deadline;
+    return std::min(deadline, stage_deadline);
   }
 
   [[nodiscard]] const shard::StageSupervisor& get_stages() const { return stages_; }
@@ -402,6 +406,7 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
                                  options_.max_feed_queue_byte_count};
   shard::FeedPublisher& feed_ = stages_.get_feed();
   shard::RecentGrants recent_grants_{authority_};
+  Instant poll_time_ = environment_.get_time();  // The end of the last poll.
   std::optional<shard::LeaderService> leader_;
   std::optional<shard::FencedLeader> fenced_leader_;  // Never together with leader_.
 };
@@ -447,8 +452,8 @@ std::optional<std::string_view> ShardService::find_stalled_stage() const {
   return implementation_->get_stages().find_stalled_stage();
 }
 
-Duration ShardService::get_stage_lateness() const {
-  return implementation_->get_stages().get_lateness();
+Duration ShardService::get_stage_lateness(Instant now) const {
+  return implementation_->get_stages().get_lateness(now);
 }
 
 Duration ShardService::measure_peer_distance(Instant now) {

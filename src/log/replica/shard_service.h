@@ -57,7 +57,7 @@ class ShardService {
   // leadership.
   [[nodiscard]] std::optional<std::string_view> find_stalled_stage() const;
   // Returns for how long a leader's stages wait for a CPU, as LatenessMonitor does.
-  [[nodiscard]] Duration get_stage_lateness() const;
+  [[nodiscard]] Duration get_stage_lateness(Instant now) const;
   // As DistanceMeter::measure_distance.
   [[nodiscard]] Duration measure_peer_distance(Instant now);
 

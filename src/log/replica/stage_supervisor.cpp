@@ -44,8 +44,7 @@ void StageSupervisor::receive_messages(const RequestHandler& handle_request) {
   feed_.receive_stage_messages();
 }
 
-Instant StageSupervisor::poll() {
-  const Instant now = environment_.get_time();
+Instant StageSupervisor::poll(Instant now) {
   return std::min({feed_.poll(now), feed_link_.poll(now), relay_.poll(now)});
 }
 
@@ -79,8 +78,7 @@ bool StageSupervisor::has_overflow() const {
          (feed_link_.get_monitor().is_lagging() && feed_link_.is_full());
 }
 
-Duration StageSupervisor::get_lateness() const {
-  const Instant now = environment_.get_time();
+Duration StageSupervisor::get_lateness(Instant now) const {
   return std::max(relay_.get_monitor().get_lateness(now),
                   feed_link_.get_monitor().get_lateness(now));
 }

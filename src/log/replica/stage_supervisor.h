@@ -18,7 +18,7 @@ class StageSupervisor {
   void transfer_gateway(ConnectionId connection);
   // `handle_request` gets the gateways' messages that the relay has not consumed.
   void receive_messages(const RequestHandler& handle_request);
-  [[nodiscard]] Instant poll();
+  [[nodiscard]] Instant poll(Instant now);
   // Wakes the stages that have new messages.
   void flush_messages();
 
@@ -32,7 +32,7 @@ class StageSupervisor {
   // Returns whether a lagging stage's mailbox is full, so that the leader must stop to bound it.
   [[nodiscard]] bool has_overflow() const;
   // Returns the longer of the stages' waits for a CPU.
-  [[nodiscard]] Duration get_lateness() const;
+  [[nodiscard]] Duration get_lateness(Instant now) const;
 
   [[nodiscard]] RelayLink& get_relay() { return relay_; }
   [[nodiscard]] FeedPublisher& get_feed() { return feed_; }
