@@ -105,3 +105,22 @@ Run 5 also has 1,954 clients whose last balance or inventory differs from the lo
 would explain both, but the histories were not kept, so that is not confirmed.
 
 **Question.** Do those differences remain if the city has a minute without input to recover from the leader's loss?
+
+Run 6 (0dcef45e, seed 9506, new machines, no console or backup) killed the leader's process at 20 s of 40, and drained for 60 s. No balance or inventory differed, and the kill
+stalled players for 511 ms. But the clock slowed from 34 s on, before a checkpoint at 38 s: inputs waited up to 9 s, the observer p99 was 7,169 ms, and objects were again missing from views.
+That was not traced. The login p99 was 6.6 s, the load had 35,289 gateway switches, and the bots' lag p99 was 4.0 ms.
+
+## The festival, in alternating runs
+
+`festival.toml` ran with TLS and seeds 9601 to 9603 on an idle machine with 32 AMD EPYC vCPUs. All six runs pass, but **latency and stalls are worse**.
+
+| Measure | 25088efa | 0dcef45e |
+|---|---|---|
+| Observer p99, steady, ms | 61, 61, 63 | 68, 70, 68 |
+| The same over all samples | 62, 63, 63 | 74, 166, 73 |
+| Servers' cores | 2.15, 2.21, 2.17 | 1.75, 1.87, 1.90 |
+| Stall of a killed gateway, ms | 224, 191, 144 | 348, 510, 293 |
+| Stall of a paused node, ms | 322, 390, 375 | 361, 461, 431 |
+| Stall of unaffected players, ms | 136, 109, 107 | 160, 313, 183 |
+| `frame_round` p99, ms | 12 | 23-26 |
+| Mean downlink in the plaza, kB/s | 32 | 51 |
