@@ -106,7 +106,7 @@ would explain both, but the histories were not kept, so that is not confirmed.
 
 **Question.** Do those differences remain if the city has a minute without input to recover from the leader's loss?
 
-Run 6 (0dcef45e, seed 9506, new machines, no console or backup) killed the leader's process at 20 s of 40, and drained for 60 s. No balance or inventory differed, and the kill
+Run 6 (16d2316d, seed 9506, new machines, no console or backup) killed the leader's process at 20 s of 40, and drained for 60 s. No balance or inventory differed, and the kill
 stalled players for 511 ms. But the clock slowed from 34 s on, before a checkpoint at 38 s: inputs waited up to 9 s, the observer p99 was 7,169 ms, and objects were again missing from views.
 That was not traced. The login p99 was 6.6 s, the load had 35,289 gateway switches, and the bots' lag p99 was 4.0 ms.
 
@@ -114,7 +114,7 @@ That was not traced. The login p99 was 6.6 s, the load had 35,289 gateway switch
 
 `festival.toml` ran with TLS and seeds 9601 to 9603 on an idle machine with 32 AMD EPYC vCPUs. All six runs pass, but **latency and stalls are worse**.
 
-| Measure | 25088efa | 0dcef45e |
+| Measure | 25088efa | 16d2316d |
 |---|---|---|
 | Observer p99, steady, ms | 61, 61, 63 | 68, 70, 68 |
 | The same over all samples | 62, 63, 63 | 74, 166, 73 |
