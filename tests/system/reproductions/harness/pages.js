@@ -106,7 +106,11 @@ export async function createPage(options) {
     for (const name of ["clearRect", "drawImage", "fill", "fillRect", "fillText", "putImageData", "stroke", "strokeRect", "strokeText"]) {
       globalThis.CanvasRenderingContext2D.prototype[name] = () => {};
     }
-    globalThis.OffscreenCanvas.prototype.getContext = () => null; // The play page also runs without WebGL.
+    // The play page also runs without WebGL, but the map needs its 2D contexts.
+    const { getContext } = globalThis.OffscreenCanvas.prototype;
+    globalThis.OffscreenCanvas.prototype.getContext = function (type, attributes) {
+      return type === "2d" ? getContext.call(this, type, attributes) : null;
+    };
   });
   return page;
 }
