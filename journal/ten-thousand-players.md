@@ -124,3 +124,6 @@ That was not traced. The login p99 was 6.6 s, the load had 35,289 gateway switch
 | Stall of unaffected players, ms | 136, 109, 107 | 160, 313, 183 |
 | `frame_round` p99, ms | 12 | 23-26 |
 | Mean downlink in the plaza, kB/s | 32 | 51 |
+
+Two variants ran twice each, a few commits later. `festival_level.toml` passed, with an observer p99 of 69 and 72 ms on 1.99 and 2.05 cores; its ground varies by only 0.2 m.
+`festival_records.toml` **failed** P24 while it created its million records, with a p99 of 207 and 122 ms. After their creation, the p99 was 69 and 64 ms.
