@@ -9,7 +9,7 @@ The timer had the `"game"` clock and a delay of 1,461 ms, which is 29.2 steps. I
 overload. Its character stayed in one partition, which stepped about every 258 ms, at saved clock
 rates that fell from 50% to 19%. The timer fired in the 30th step after its start, 7,740 ms later.
 
-That is the rule of `docs/scripting.md`: the game clock slows with the object's partition. The audit was
+That is the rule of `docs/guides/scripting.md`: the game clock slows with the object's partition. The audit was
 wrong, because it ignored the timer's clock and expected every timer after `delay_ms` of wall time. At 20%,
 only a delay above 1,250 ms exceeds the 5 s limit, and the workload draws at most 1,500 ms, so the failure is rare.
 

@@ -20,9 +20,9 @@ was first read after its checks were written and the first run had been recorded
 | Finding | Found by | Fix |
 |---|---|---|
 | After 6 or 10 s without a quorum, batches and clients had a clock rate far below the floor (3.8% after 10 s) for 8 steps, while the partition ran at full rate. | `--long`, seeds 14, 21 and 22 | A stall counts as at most 9 slots in that rate. Clearing the window was rejected: repeated stalls would then report 100%. |
-| Nine logins waited 21 to 31 s after a restart of the cluster. The client only waited for its `welcome`, and a gateway stops repeating the login of a client that is silent for 2 s, while it still sends heartbeats. The page named only moves. | `--long`, seed 12 | `docs/protocol.md`, and the audit's client pings. The library already did. |
-| `docs/protocol.md` described an earlier row format. | The first frame | The layout was inferred from recorded bytes and confirmed by the replay; the page's correction agreed with it. |
-| No page said how to replay a movement row, which objects get a batch's tick, or how sessions and characters are numbered. | Writing the replay | `docs/storage.md`. The guesses matched the checkpoints. |
+| Nine logins waited 21 to 31 s after a restart of the cluster. The client only waited for its `welcome`, and a gateway stops repeating the login of a client that is silent for 2 s, while it still sends heartbeats. The page named only moves. | `--long`, seed 12 | `docs/reference/protocol.md`, and the audit's client pings. The library already did. |
+| `docs/reference/protocol.md` described an earlier row format. | The first frame | The layout was inferred from recorded bytes and confirmed by the replay; the page's correction agreed with it. |
+| No page said how to replay a movement row, which objects get a batch's tick, or how sessions and characters are numbered. | Writing the replay | `docs/internals/storage.md`. The guesses matched the checkpoints. |
 
 No run lost, duplicated or reordered anything.
 
@@ -120,7 +120,7 @@ The checker itself was wrong five times:
 
 | Report | Cause |
 |---|---|
-| An unsaved tick of an offline character | A refused message gives its target the batch's tick. No page said so; `docs/storage.md` does now. |
+| An unsaved tick of an offline character | A refused message gives its target the batch's tick. No page said so; `docs/internals/storage.md` does now. |
 | A coupled member is missing from a frame | It was newer than the shown version, which is right. The check now demands at least that version. |
 | An update from a shard that `positions` omits | The frame shows saved state, so P17 holds. Such an update is now accepted, and P7 judges its consequence. |
 | A withdrawal is refused although the account has the cash | It had less when the handler read it, between the send and the result. It then moved on and got a deposit before the refusal was saved. |
@@ -136,7 +136,7 @@ The checker itself was wrong five times:
 | One more child of `up` | As strict: still exact counts. | |
 | `PUT` instead of `POST` gets 405 | As strict: `tests/play` and `tests/map` assert 405 where a `POST` or `GET` is not allowed. | |
 | Audits through `collect_all_objects` | As strict. The remaining uses of `get_elements` in tests select owned or visible objects, or read a store other than the log's. | |
-| `nimbara bench` excuses every action while one shard is down | No weaker than for one shard, but weaker than `docs/districts.md`, which promises two-sided actions elsewhere. | The audit excuses only actions that may need that shard, and those queued behind them. `nimbara bench` is unchanged. |
+| `nimbara bench` excuses every action while one shard is down | No weaker than for one shard, but weaker than `docs/internals/districts.md`, which promises two-sided actions elsewhere. | The audit excuses only actions that may need that shard, and those queued behind them. `nimbara bench` is unchanged. |
 
 ## The last runs on four shards
 

@@ -10,7 +10,7 @@ wrote none of them judged each.
 | The plazas' `steering_step_fraction` from validity to advisory (the same commit) | Restored | No reason was given, and `harder-loads.md` reports 0.69 against the minimum of 0.3. |
 | The narrow link's 5 s mean from 17,000 to 20,000 B/s (97717f7) | The old limit was wrong | It validates the harness's limit of 16,000 B/s, and no server. A message counts when it is complete, so a period can gain a fragment on each of two connections: 19,277 B/s. Four of five new runs exceeded 17,000, by up to 810. |
 | 16 KiB more in a slow reader's excuse (9cf3978, 4dfe239) | The old limit was wrong | The same two fragments. The excuse counts only bytes that the client received, and that the rate limit can't have delivered after the wait. A gateway that sends nothing gains nothing. The second commit only tightened it. |
-| Three map changes when every node loses packets (c3fcb32) | The old limit was wrong | Independent losses can hit one node first, and until they reach the others that equals one lossy node, which must be evacuated. `docs/slow-machines.md` says so. With that fault, 5 of 60 cases on 30 seeds changed the map, at most 3 times. The new limit would also pass an evacuation in every run, so `EqualLossMovesNothingWithMostSeeds` now forbids that. It counts 1 of 9 seeds, and fails with a detector that is made too sensitive. |
+| Three map changes when every node loses packets (c3fcb32) | The old limit was wrong | Independent losses can hit one node first, and until they reach the others that equals one lossy node, which must be evacuated. `docs/operations/slow-machines.md` says so. With that fault, 5 of 60 cases on 30 seeds changed the map, at most 3 times. The new limit would also pass an evacuation in every run, so `EqualLossMovesNothingWithMostSeeds` now forbids that. It counts 1 of 9 seeds, and fails with a detector that is made too sensitive. |
 | "Healthy" despite reports of slow machines (df5eb3c) | The old check was wrong | Beside other tests such a report can be true, and the leader can move. `HealthyCityTest.NoMachineIsEverReportedAsSlow` now forbids false reports, in the simulator. |
 
 ## Another shard's door

@@ -25,7 +25,7 @@ has the history service, and its rules were written from the documents.
 
 Seed 8050 reported `message displaces 19`. That character was lent, kept walking, and was linked with a
 character of the borrower's partition. `repeat_motion` in `src/game/loans.cpp` then put it back where the
-transaction had seen it, so that the pending link can't exceed the width limit. `docs/districts.md` said
+transaction had seen it, so that the pending link can't exceed the width limit. `docs/internals/districts.md` said
 so, but on one shard the same coupling moves nobody, and the audit's P3 forbids a jump. The audit was left
 as it is. The fix is the last of these options, but only for a transaction that depends on the pose
 (`loans.md`, "Stale poses"):

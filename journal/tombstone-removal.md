@@ -13,7 +13,7 @@ claims, the causal order of the history and of backups, and a gateway's search f
 | Number the groups, and send notices back along the imports (kept) | |
 
 Tombstones of existing roots stay. They are bounded by the size of the world, and keep routes off shard 0.
-The safety argument is in `docs/districts.md`. Claims no longer need tombstones (`key-claims.md`), and the
+The safety argument is in `docs/internals/districts.md`. Claims no longer need tombstones (`key-claims.md`), and the
 history compares group numbers instead of epochs.
 
 Groups may be imported out of order, since the sender sorts them by slot. The destination therefore keeps

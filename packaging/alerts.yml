@@ -1,4 +1,4 @@
-# Prometheus alerting rules. docs/monitoring.md has the runbook of each.
+# Prometheus alerting rules. docs/operations/monitoring.md has the runbook of each.
 # They expect the scrape jobs of that page, whose targets have a `shard` label.
 groups:
   - name: nimbara

@@ -6,6 +6,6 @@
 - **Cause.** During a transition, any unverified voter raised the quorum of an even voter count by one,
   which took the dead voter.
 - **Fix.** A majority suffices if it includes a verified majority of the unmarked voters. That is the
-  property on which the proof in docs/consensus.md already rested.
+  property on which the proof in docs/internals/consensus.md already rested.
 - **Test.** `RaftIdentityTest.RemovalOfALostFourthVoterSurvivesARestart`, which failed before.
 - **Cost.** None.

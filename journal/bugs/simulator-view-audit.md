@@ -13,5 +13,5 @@ The seeds had these kinds of report:
 |---|---|
 | A view lacked a new cell while the gateway's output to the shard was blocked | A false alarm: the feed continued, but no subscription arrived. The audit now knows these partitions. |
 | After a gateway switch, a view lacked a sealed root whose source shard was unreachable | A false alarm, found later: only the source's feed has such a root. |
-| A member of the player's group left the view while the player's shard was silent | Documented in `docs/gateways.md`, and exempt. |
+| A member of the player's group left the view while the player's shard was silent | Documented in `docs/internals/gateways.md`, and exempt. |
 | Just after a teleport, objects entered the view, left it 50 ms later, and returned within 200 ms | The mirror still had cells whose unsubscription was in flight. With several shards, it now keeps a removed root while a new subscription to its cell is pending; a partition had delayed such a removal by 1.2 s. The audit exempts the second after a teleport; the one on real processes has always exempted two. |

@@ -1,5 +1,5 @@
 #!/usr/bin/env node
-// One machine's part of a rehearsal; see docs/rehearsal.md. Every machine gets the same arguments
+// One machine's part of a rehearsal; see docs/internals/rehearsal.md. Every machine gets the same arguments
 // except --host. The first host of --bots coordinates: it prepares the city and prints the report.
 import fs from "node:fs";
 import path from "node:path";

@@ -1,4 +1,4 @@
-/* The C interface of the client, for game engines. docs/c-client.md is the manual.
+/* The C interface of the client, for game engines. docs/guides/c-client.md is the manual.
  *
  * No function blocks. One thread at a time may use a client. Lengths are in meters, and headings in
  * radians, counterclockwise from east. Strings are UTF-8. Structured values are the JSON mapping of

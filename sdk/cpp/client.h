@@ -1,4 +1,4 @@
-// A player's connection to the city. docs/cpp-client.md is the manual.
+// A player's connection to the city. docs/guides/cpp-client.md is the manual.
 #pragma once
 
 #include <memory>

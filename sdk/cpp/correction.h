@@ -1,5 +1,5 @@
-// Detects that the server has not followed the pose reports. docs/protocol.md defines the rules,
-// which sdk/typescript shares.
+// Detects that the server has not followed the pose reports. docs/reference/protocol.md defines the
+// rules, which sdk/typescript shares.
 #pragma once
 
 #include <optional>

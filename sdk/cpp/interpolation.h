@@ -1,4 +1,5 @@
-// The displayed poses of objects. docs/protocol.md defines the rules, which sdk/typescript shares.
+// The displayed poses of objects. docs/reference/protocol.md defines the rules, which
+// sdk/typescript shares.
 #pragma once
 
 #include <array>

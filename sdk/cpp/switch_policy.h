@@ -1,5 +1,5 @@
 // Decides when a session moves to its standby: after silence, away from a slow gateway, on advice,
-// or to even out the load. docs/protocol.md has the rules.
+// or to even out the load. docs/reference/protocol.md has the rules.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// Decodes the view sections of a connection's frames. docs/protocol.md has the format.
+// Decodes the view sections of a connection's frames. docs/reference/protocol.md has the format.
 #pragma once
 
 #include <optional>

@@ -1,5 +1,5 @@
 ---@meta
--- Type annotations of the script API, for the Lua language server. docs/scripting.md is the manual.
+-- Type annotations of the script API, for the Lua language server. docs/guides/scripting.md is the manual.
 -- Lengths are in meters, angles in degrees counterclockwise from east, and durations in seconds.
 
 ---A value that can be saved or sent. A table is a sequence, or has only string keys.
@@ -279,7 +279,7 @@ function nimbara.get_object(id) end
 ---@return Object?
 function nimbara.find_by_key(key) end
 
----Returns a page of an index, with live and dormant objects. docs/records.md has the guarantees.
+---Returns a page of an index, with live and dormant objects. docs/guides/records.md has the guarantees.
 ---@param type string
 ---@param index string
 ---@param options? QueryOptions

@@ -1,5 +1,5 @@
 ---@meta
--- Type annotations of the API of `nimbara test`. docs/script-tests.md is the manual.
+-- Type annotations of the API of `nimbara test`. docs/guides/script-tests.md is the manual.
 
 ---@class ActionResult
 ---@field code string Such as "ok", "refused" or "insufficient_funds".

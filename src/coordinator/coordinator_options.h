@@ -1,4 +1,4 @@
-// Thresholds and timeouts of the coordinator. docs/partitioning.md explains them.
+// Thresholds and timeouts of the coordinator. docs/internals/partitioning.md explains them.
 #pragma once
 
 #include <cstddef>

@@ -1,4 +1,5 @@
-// Finds the simulation nodes that are slower than their peers. See docs/slow-machines.md.
+// Finds the simulation nodes that are slower than their peers. See
+// docs/operations/slow-machines.md.
 #pragma once
 
 #include <map>

@@ -1,4 +1,5 @@
-// What a process tells its health and metrics endpoints. docs/monitoring.md lists the metrics.
+// What a process tells its health and metrics endpoints. docs/operations/monitoring.md lists the
+// metrics.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// Limits that more than one role enforces. docs/limits.md lists them.
+// Limits that more than one role enforces. docs/reference/limits.md lists them.
 #pragma once
 
 #include <cstddef>

@@ -1,4 +1,5 @@
-// Tells a process that waits for a CPU from one with long work. See docs/slow-machines.md.
+// Tells a process that waits for a CPU from one with long work. See
+// docs/operations/slow-machines.md.
 #pragma once
 
 #include <algorithm>

@@ -11,7 +11,7 @@
 
 namespace nimbara {
 
-// docs/limits.md lists these.
+// docs/reference/limits.md lists these.
 inline constexpr int max_type_index_count = 8;
 inline constexpr int max_index_field_count = 4;
 // A key has one more byte of a longer text, so every comparison with a queried text is exact.

@@ -1,4 +1,4 @@
-// The naming conventions of collision meshes. docs/levels.md describes them.
+// The naming conventions of collision meshes. docs/guides/levels.md describes them.
 #pragma once
 
 #include <cstdint>

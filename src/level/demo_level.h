@@ -1,4 +1,4 @@
-// A generated level for demonstrations, tests and benchmarks. docs/levels.md has its layout.
+// A generated level for demonstrations, tests and benchmarks. docs/guides/levels.md has its layout.
 #pragma once
 
 #include <string>

@@ -1,4 +1,5 @@
-// The stored forms of a level's collision triangles and navmesh; docs/levels.md has their bytes.
+// The stored forms of a level's collision triangles and navmesh; docs/guides/levels.md has their
+// bytes.
 #pragma once
 
 #include "level/navmesh.h"

@@ -1,4 +1,4 @@
-// The limits of a level. docs/levels.md lists them.
+// The limits of a level. docs/guides/levels.md lists them.
 #pragma once
 
 #include <fmt/core.h>

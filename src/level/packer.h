@@ -1,4 +1,4 @@
-// Converts a glTF export to the packed format of docs/levels.md.
+// Converts a glTF export to the packed format of docs/guides/levels.md.
 #pragma once
 
 #include <vector>

@@ -176,7 +176,7 @@ void Leader::advance_commit_index() {
 }
 
 // A replica is verified by an entry that was created after it started, once that entry is committed
-// and on its disk. docs/consensus.md explains why this voids what it has forgotten.
+// and on its disk. docs/internals/consensus.md explains why this voids what it has forgotten.
 void Leader::append_barrier() {
   std::optional<Membership> membership;
   for (auto& [address, replicator] : replicators_) {

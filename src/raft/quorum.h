@@ -41,7 +41,7 @@ struct Claim {
 //  - all voters, with at most one replacement that is not forced.
 // If the voter count is odd, a voter in transition counts as unverified at best. Two quorums of one
 // membership, or of consecutive ones, therefore share a voter that has forgotten nothing, while at
-// most one disk is old or empty. docs/consensus.md has the argument.
+// most one disk is old or empty. docs/internals/consensus.md has the argument.
 [[nodiscard]] bool has_quorum(const Membership& membership,
                               const std::function<Trust(const Member&)>& get_trust);
 

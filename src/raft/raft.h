@@ -1,4 +1,5 @@
-// The Raft core of one replica, with no I/O, clock or thread. docs/consensus.md has the protocol.
+// The Raft core of one replica, with no I/O, clock or thread. docs/internals/consensus.md has the
+// protocol.
 //
 // Driver contract
 //

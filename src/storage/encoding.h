@@ -1,4 +1,4 @@
-// The integers, checksums and envelope that all stored files share. See docs/storage.md.
+// The integers, checksums and envelope that all stored files share. See docs/internals/storage.md.
 #pragma once
 
 #include <bit>

@@ -1,4 +1,4 @@
-// The header and the frames of a segment file. docs/storage.md gives the bytes.
+// The header and the frames of a segment file. docs/internals/storage.md gives the bytes.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// A world as its files define it. docs/world-files.md describes their format.
+// A world as its files define it. docs/reference/world-files.md describes their format.
 #pragma once
 
 #include <set>

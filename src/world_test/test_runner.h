@@ -1,4 +1,4 @@
-// Runs a world's Lua tests. docs/script-tests.md is the manual.
+// Runs a world's Lua tests. docs/guides/script-tests.md is the manual.
 #pragma once
 
 #include <ostream>

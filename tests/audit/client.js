@@ -1,4 +1,4 @@
-// One login of a player, as docs/protocol.md specifies it. It records everything that it sends and
+// One login of a player, as docs/reference/protocol.md specifies it. It records everything that it sends and
 // receives, before any filtering.
 import { Connection } from "./connection.js";
 import { decodeMessage, encodeMessage } from "./schema.js";

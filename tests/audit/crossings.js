@@ -1,4 +1,4 @@
-// Seals, imports and releases, as docs/districts.md specifies them.
+// Seals, imports and releases, as docs/internals/districts.md specifies them.
 import { findDifferences, flattenObject } from "./object_state.js";
 import { QUANTA_PER_METER } from "./schema.js";
 

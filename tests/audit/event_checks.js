@@ -1,4 +1,4 @@
-// Checks the promises of docs/events.md, and that no client gets another's private text.
+// Checks the promises of docs/guides/events.md, and that no client gets another's private text.
 import { listChannels, parseAction } from "./game_rules.js";
 import { getSessionName } from "./login_checks.js";
 import { getDistanceInMeters } from "./object_state.js";

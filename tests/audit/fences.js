@@ -1,4 +1,4 @@
-// The records of a forced recovery, as docs/districts.md specifies them.
+// The records of a forced recovery, as docs/internals/districts.md specifies them.
 export class Fences {
   #lastRecordIndexes = new Map(); // By shard.
   #fencedShards = new Set();

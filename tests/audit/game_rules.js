@@ -1,4 +1,4 @@
-// The rules of docs/game.md and docs/roleplay.md for the actions that the workload sends.
+// The rules of docs/reference/game.md and docs/guides/roleplay.md for the actions that the workload sends.
 import { isDeepStrictEqual } from "node:util";
 import { isObstructed } from "./obstacles.js";
 import { getAssetName, getDistanceInMeters, getPublicState } from "./object_state.js";

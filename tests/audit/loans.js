@@ -1,4 +1,4 @@
-// Loans, as docs/districts.md specifies them. A loan has copies of a group's roots, and takes their
+// Loans, as docs/internals/districts.md specifies them. A loan has copies of a group's roots, and takes their
 // contents out of the table of objects.
 import { findDifferences } from "./object_state.js";
 

@@ -1,4 +1,4 @@
-// The log's state machine, from record.proto and docs/architecture.md. It applies the accepted
+// The log's state machine, from record.proto and docs/internals/architecture.md. It applies the accepted
 // records of all shards to one copy of each object, and reports each rule that one of them breaks.
 import { Crossings } from "./crossings.js";
 import { Fences } from "./fences.js";

@@ -1,4 +1,4 @@
-// Decodes the view changes of a login's frames, as docs/protocol.md specifies them.
+// Decodes the view changes of a login's frames, as docs/reference/protocol.md specifies them.
 import { createReader } from "./schema.js";
 
 const ELEMENTS_PER_BLOCK = 64;

@@ -1,4 +1,4 @@
-// Checks each page against the writes that precede it or overlap it. docs/records.md has the promises.
+// Checks each page against the writes that precede it or overlap it. docs/guides/records.md has the promises.
 import { PLAYER_COUNT } from "./world.js";
 
 // A handler's write precedes its own query.

@@ -1,4 +1,4 @@
-// Checks each client's frames against those of all other clients. docs/protocol.md has the promises.
+// Checks each client's frames against those of all other clients. docs/reference/protocol.md has the promises.
 const MAX_AXIS_ERROR_M = 1 / 64;
 const MAX_DISTANCE_M = 312; // The far radius, its exit margin, and the viewpoint's error.
 const MAX_VIEWPOINT_LAG_M = 16; // A viewpoint arrives only with a tile update.
@@ -82,7 +82,7 @@ class SessionChecker {
     if (!own || Math.max(Math.abs(own.x - frame.x), Math.abs(own.y - frame.y)) > MAX_AXIS_ERROR_M) this.reportState("position_error", frame, own);
   }
 
-  // docs/gateways.md lets a first frame lack the objects of a silent shard.
+  // docs/internals/gateways.md lets a first frame lack the objects of a silent shard.
   checkRemoval(frame, state) {
     const { time } = frame;
     if (!state || time < this.startTime || this.hasDeparted(state.id, time) || this.hasDeparted(this.session.character, time)) return;

@@ -11,7 +11,7 @@ namespace {
 using SavedTransaction = EventOracle::SavedTransaction;
 
 // A gateway maps an event to another shard's trail by its arrival time, which includes its transit.
-// So a character may enter the area this long after the event, as docs/events.md states.
+// So a character may enter the area this long after the event, as docs/guides/events.md states.
 constexpr Duration max_entry_delay = 250ms;
 // Only the resolution of a trail lets a character that has already left the area get the event.
 constexpr Duration max_exit_advance = 50ms;

@@ -107,7 +107,7 @@ struct TickOrderViolation {
   Tick tick{};
 };
 
-// An event of docs/events.md, such as a chat message.
+// An event of docs/guides/events.md, such as a chat message.
 struct ReceivedEvent {
   Instant time;
   ShardId shard{};  // With index and position, the event's id.

@@ -1,4 +1,5 @@
-// The file in which an operator lists the faults that they injected. See docs/rehearsal.md.
+// The file in which an operator lists the faults that they injected. See
+// docs/internals/rehearsal.md.
 #pragma once
 
 #include <string_view>

@@ -1,5 +1,6 @@
-// A parsed scenario file. docs/scenarios.md defines the keys; the fields have their names. Times
-// are seconds from the end of setup. An empty string means that an optional key is absent.
+// A parsed scenario file. docs/internals/scenarios.md defines the keys; the fields have their
+// names. Times are seconds from the end of setup. An empty string means that an optional key is
+// absent.
 #pragma once
 
 #include <algorithm>

@@ -6,7 +6,7 @@ import { createObjectLink, formatCash, formatNumber, getObjectName } from "./for
 /**
  * @typedef {{ id: string, key?: string }} Party
  * @typedef {{ player: Party, stored_count: number, taken_count: number, returned_count: number }} StashTotal
- * @typedef {object} Transfer An entry of docs/history.md.
+ * @typedef {object} Transfer An entry of docs/operations/history.md.
  * @property {string} name
  * @property {number} sequence
  * @property {string} time

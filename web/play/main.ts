@@ -1,4 +1,4 @@
-// Logs a guest in, and runs the page. docs/play.md describes it.
+// Logs a guest in, and runs the page. docs/guides/play.md describes it.
 import type { Client, GameEvent } from "@nimbara/client";
 import { ActionSender } from "./action_sender.js";
 import { Availability } from "./availability.js";

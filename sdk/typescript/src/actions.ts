@@ -1,4 +1,4 @@
-// The built-in actions, which docs/game.md describes, and the actions of scripts.
+// The built-in actions, which docs/reference/game.md describes, and the actions of scripts.
 import type { ActionMessage, ActionResult } from "./action_queue.js";
 import { encodeLocation, type LocationInput } from "./geometry.js";
 import { findTerms } from "./item_terms.js";

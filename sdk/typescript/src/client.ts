@@ -1,4 +1,4 @@
-// A player's connection to the city. docs/typescript-client.md is the manual.
+// A player's connection to the city. docs/guides/typescript-client.md is the manual.
 import {
   type ActionBacklog,
   type ActionMessage,

@@ -1,4 +1,4 @@
-// The server's collision rules (docs/game.md): a point slides along axis-aligned boxes.
+// The server's collision rules (docs/reference/game.md): a point slides along axis-aligned boxes.
 import { getDistance, type Location, QUANTA_PER_METER, type Vector3 } from "./geometry.js";
 import type { WorldObject } from "./objects.js";
 import type { World } from "./world.js";

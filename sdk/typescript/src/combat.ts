@@ -1,4 +1,4 @@
-// Aimed attacks, which docs/combat.md describes.
+// Aimed attacks, which docs/guides/combat.md describes.
 import type { ActionMessage } from "./action_queue.js";
 import { getId, type Reference } from "./actions.js";
 import { encodeVector, QUANTA_PER_METER, type Vector3, type VectorInput } from "./geometry.js";

@@ -1,4 +1,4 @@
-// Detects that the server has not followed the pose reports. docs/protocol.md defines the rules,
+// Detects that the server has not followed the pose reports. docs/reference/protocol.md defines the rules,
 // which sdk/cpp shares.
 import { getDistance, type Location } from "./geometry.js";
 

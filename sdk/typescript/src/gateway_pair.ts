@@ -1,5 +1,5 @@
 // The active and the standby connection of a session.
-// docs/protocol.md has the rules. Times are in ms.
+// docs/reference/protocol.md has the rules. Times are in ms.
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import { DefaultWebSocket } from "#web_socket";
 import { GatewayChooser } from "./gateway_chooser.js";

@@ -1,4 +1,4 @@
-// The displayed pose of another object. docs/protocol.md defines the rules, which sdk/cpp shares.
+// The displayed pose of another object. docs/reference/protocol.md defines the rules, which sdk/cpp shares.
 // Times are in ms.
 import { getDistance, getTurn, type Pose, type Vector3 } from "./geometry.js";
 

@@ -1,4 +1,4 @@
-// Reads the records and rows of a frame's view sections. docs/protocol.md has the format.
+// Reads the records and rows of a frame's view sections. docs/reference/protocol.md has the format.
 import { BinaryReader } from "@bufbuild/protobuf/wire";
 import type { ObjectId } from "./values.js";
 

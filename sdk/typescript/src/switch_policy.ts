@@ -1,5 +1,5 @@
 // Decides when a session moves to its standby: after silence, away from a slow gateway, on advice,
-// or to even out the load. docs/protocol.md has the rules. Times are in ms.
+// or to even out the load. docs/reference/protocol.md has the rules. Times are in ms.
 import type { GatewayChooser } from "./gateway_chooser.js";
 import type { GatewayConnection } from "./gateway_connection.js";
 import type * as proto from "./protocol.js";

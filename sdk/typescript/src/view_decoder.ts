@@ -1,4 +1,4 @@
-// Decodes the view sections of a connection's frames. docs/protocol.md has the format.
+// Decodes the view sections of a connection's frames. docs/reference/protocol.md has the format.
 import { applyChanges, BLOCK_ELEMENT_COUNT, type ObjectState, RowReader } from "./rows.js";
 import type { ObjectId } from "./values.js";
 

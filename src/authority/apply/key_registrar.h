@@ -1,5 +1,5 @@
-// Unique keys, and the claims that the directory on shard 0 decides exactly once. docs/districts.md
-// has the protocol.
+// Unique keys, and the claims that the directory on shard 0 decides exactly once.
+// docs/internals/districts.md has the protocol.
 #pragma once
 
 #include "authority/apply/record_applier.h"

@@ -1,5 +1,5 @@
-// Lends the state of a group, uses it in a distant transaction, and restores it. docs/districts.md
-// has the protocol.
+// Lends the state of a group, uses it in a distant transaction, and restores it.
+// docs/internals/districts.md has the protocol.
 #include <algorithm>
 
 #include "authority/editor/store_editor.h"

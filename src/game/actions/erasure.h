@@ -1,4 +1,5 @@
-// The removal of players' personal data from objects. docs/erasure.md lists what that is.
+// The removal of players' personal data from objects. docs/operations/erasure.md lists what that
+// is.
 #pragma once
 
 #include "game/transaction/transaction.h"

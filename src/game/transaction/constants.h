@@ -1,4 +1,4 @@
-// Parameters and limits of the built-in game. docs/game.md lists them.
+// Parameters and limits of the built-in game. docs/reference/game.md lists them.
 #pragma once
 
 #include <cstddef>

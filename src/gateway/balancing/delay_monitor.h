@@ -1,4 +1,4 @@
-// Measures what this gateway adds to its clients' latency; see docs/gateways.md.
+// Measures what this gateway adds to its clients' latency; see docs/internals/gateways.md.
 #pragma once
 
 #include <deque>

@@ -1,5 +1,5 @@
 // Offers a client whose connection loses packets a second one with the same messages, so that a
-// retransmission on either delays nothing. docs/protocol.md has the conversation.
+// retransmission on either delays nothing. docs/reference/protocol.md has the conversation.
 #pragma once
 
 #include "gateway/connection/gateway_context.h"

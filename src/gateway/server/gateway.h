@@ -1,4 +1,5 @@
-// The gateway role: terminates players' connections. docs/protocol.md describes its protocol.
+// The gateway role: terminates players' connections. docs/reference/protocol.md describes its
+// protocol.
 #pragma once
 
 #include <memory>

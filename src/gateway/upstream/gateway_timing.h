@@ -46,7 +46,7 @@ struct GatewayTiming {
 
   // Returns the violated constraint, or an empty string.
   [[nodiscard]] constexpr std::string_view find_error() const {
-    // Both are those of docs/protocol.md.
+    // Both are those of docs/reference/protocol.md.
     constexpr Duration client_suspicion_timeout = 260ms;
     constexpr Duration client_ping_interval = 500ms;
     if (2 * (input_resend_interval + resend_check_interval + timer_interval) >

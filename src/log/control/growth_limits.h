@@ -1,4 +1,4 @@
-// The sizes at which a shard's nodes refuse further growth. docs/limits.md lists them.
+// The sizes at which a shard's nodes refuse further growth. docs/reference/limits.md lists them.
 #pragma once
 
 #include <cstddef>

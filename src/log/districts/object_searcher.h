@@ -1,5 +1,5 @@
 // Finds out whether an object exists in any shard. Unlike a lookup by tombstones, it finds items.
-// docs/districts.md has the protocol.
+// docs/internals/districts.md has the protocol.
 #pragma once
 
 #include "log/districts/existence_reporter.h"

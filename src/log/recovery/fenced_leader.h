@@ -1,6 +1,6 @@
 // The leader of a shard from a forced recovery until it has verified the cut. It replaces
-// LeaderService, so the shard serves, sends and imports nothing. docs/districts.md has the
-// protocol.
+// LeaderService, so the shard serves, sends and imports nothing. docs/internals/districts.md has
+// the protocol.
 #pragma once
 
 #include "log/recovery/fence_responder.h"

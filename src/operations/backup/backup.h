@@ -1,4 +1,4 @@
-// Online backups of a city. docs/backup.md describes them.
+// Online backups of a city. docs/operations/backup.md describes them.
 #pragma once
 
 #include <filesystem>

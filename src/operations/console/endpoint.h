@@ -1,4 +1,4 @@
-// The functions of the HTTP API, each at /api/NAME. docs/http-api.md is the reference.
+// The functions of the HTTP API, each at /api/NAME. docs/reference/http-api.md is the reference.
 #pragma once
 
 #include "operations/console/action_sender.h"

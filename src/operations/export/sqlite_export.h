@@ -1,4 +1,4 @@
-// A consistent cut as an SQLite database. docs/import-and-export.md lists its tables.
+// A consistent cut as an SQLite database. docs/operations/import-and-export.md lists its tables.
 #pragma once
 
 #include <filesystem>

@@ -1,5 +1,5 @@
 // The numeric fields of an object in a client's view, and their changes for up to 64 objects,
-// packed by column. docs/protocol.md has the format.
+// packed by column. docs/reference/protocol.md has the format.
 #pragma once
 
 #include <algorithm>

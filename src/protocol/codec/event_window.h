@@ -1,4 +1,4 @@
-// The recent events that have an audience. docs/events.md describes their path.
+// The recent events that have an audience. docs/guides/events.md describes their path.
 #pragma once
 
 #include <deque>

@@ -1,5 +1,5 @@
 // The difference between two serialized Protobuf messages, as edits of bytes. A client applies it
-// without knowing the schema. docs/protocol.md has the format.
+// without knowing the schema. docs/reference/protocol.md has the format.
 #pragma once
 
 #include <string>

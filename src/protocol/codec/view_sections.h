@@ -1,5 +1,5 @@
-// The sections of Frame.view, and the records and single rows in them. docs/protocol.md has the
-// format.
+// The sections of Frame.view, and the records and single rows in them. docs/reference/protocol.md
+// has the format.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// The limits of scripts. docs/limits.md lists them.
+// The limits of scripts. docs/reference/limits.md lists them.
 #pragma once
 
 #include <cstddef>

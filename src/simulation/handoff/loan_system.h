@@ -1,5 +1,5 @@
-// Both ends of the loans of one partition; docs/districts.md has the protocol. Loans, locks and
-// pending links are saved, so all that this class holds is an index.
+// Both ends of the loans of one partition; docs/internals/districts.md has the protocol. Loans,
+// locks and pending links are saved, so all that this class holds is an index.
 #pragma once
 
 #include <map>

@@ -156,7 +156,7 @@ async function testRecords(context, city, ada) {
     await (await Client.connect({ gateways: city.gateways, token })).logout();
     assert.ok(!JSON.stringify((await city.get("log")).body).includes(token));
 
-    // The example of docs/http-api.md.
+    // The example of docs/reference/http-api.md.
     const secret = fs.readFileSync(`${city.directory}/credentials/administrator/token_secret`, "utf8").trim();
     const encode = (value) => Buffer.from(JSON.stringify(value)).toString("base64url");
     const body = `${encode({ alg: "HS256", typ: "JWT" })}.${encode({ sub: "discord:80351", exp: Math.floor(Date.now() / 1000) + 600 })}`;

@@ -44,7 +44,7 @@ await test("every table has a header", () => {
 });
 
 await test("the known issues or the limits link to the test of each open bug", () => {
-  const text = ["known-issues", "limits"].map((name) => readProse(new URL(`../../../docs/${name}.md`, import.meta.url))).join("");
+  const text = ["known-issues", "reference/limits"].map((name) => readProse(new URL(`../../../docs/${name}.md`, import.meta.url))).join("");
   const scripts = fs.readdirSync(new URL("../reproductions/open", import.meta.url));
-  assert.deepEqual(scripts.filter((name) => !text.includes(`(../tests/system/reproductions/open/${name})`)), []);
+  assert.deepEqual(scripts.filter((name) => !text.includes(`../tests/system/reproductions/open/${name})`)), []);
 });

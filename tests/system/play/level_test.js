@@ -70,12 +70,12 @@ await test("a car drives over the bridge and up the car park while its node is k
 });
 
 function readGuideBlocks() {
-  const guide = fs.readFileSync(new URL("../../../docs/blender.md", import.meta.url), "utf8");
+  const guide = fs.readFileSync(new URL("../../../docs/guides/blender.md", import.meta.url), "utf8");
   return [...guide.matchAll(/^```\w+\n([^]*?)^```/gm)].map(([, block]) => block);
 }
 
 // NIMBARA_BLENDER=1 runs Blender too. Otherwise terrace.glb replaces its export, which saves CI 650 MB.
-await test("docs/blender.md leads from an export to walking, and a player shoots there", () => {
+await test("docs/guides/blender.md leads from an export to walking, and a player shoots there", () => {
   const [script, exportCommands, checkCommands, worldFile, startCommands, ...rest] = readGuideBlocks();
   assert.deepEqual([startCommands, ...rest], ["nimbara init terrace\nnimbara up terrace\n"]); // As LocalCity does.
   const prepareFiles = (directory) => {

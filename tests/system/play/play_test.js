@@ -74,7 +74,7 @@ await test("a newcomer plays in the demo city", () => {
   });
 });
 
-await test("every key and command of docs/play.md works in the demo city", () => {
+await test("every key and command of docs/guides/play.md works in the demo city", () => {
   const options = { initOptions: ["--demo", "--simulation-node-count", "1"], upOptions: ["--bots", "0"] };
   return runInCity(options, async (city, browser) => {
     const ada = await new PlayerPage().open(browser, city, "ada");

@@ -111,7 +111,8 @@ TEST_F(MonitoringTest, EveryAlertHasItsMetricsAndARunbook) {
                               fetch_page(secure_gateway_id, "/metrics") +
                               fetch_page(console_id, "/metrics");
   const std::string alerts = net::read_file(NIMBARA_SOURCE_DIRECTORY "/packaging/alerts.yml");
-  const std::string manual = net::read_file(NIMBARA_SOURCE_DIRECTORY "/docs/monitoring.md");
+  const std::string manual =
+      net::read_file(NIMBARA_SOURCE_DIRECTORY "/docs/operations/monitoring.md");
 
   const std::regex pattern("nimbara_[a-z_]+|Nimbara[A-Z][A-Za-z]+");
   std::size_t name_count = 0;

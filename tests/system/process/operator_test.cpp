@@ -1,4 +1,4 @@
-// The procedures of docs/operations.md, under load.
+// The procedures of docs/operations/operations.md, under load.
 #include <gmock/gmock.h>
 
 #include <csignal>

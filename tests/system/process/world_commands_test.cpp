@@ -86,7 +86,7 @@ TEST_F(WorldCommandsTest, UpRunsACheckoutAndFollowsItsFiles) {
   stop_cluster(pid);
 }
 
-// The steps of docs/operations.md.
+// The steps of docs/operations/operations.md.
 TEST_F(WorldCommandsTest, UpContinuesAfterAReplicaMovedToANewAddress) {
   run_init("1");
   pid_t pid = start_cluster("as version 1");

@@ -1,4 +1,4 @@
-// The failover test vectors, which docs/protocol.md describes.
+// The failover test vectors, which docs/reference/protocol.md describes.
 #include <gmock/gmock.h>
 #include <google/protobuf/util/json_util.h>
 

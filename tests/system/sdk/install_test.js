@@ -18,7 +18,7 @@ function runProgram(program, ...commandLine) {
 // Returns the path of the executable.
 function buildExample(language) {
   const manual = fs.readFileSync(
-    new URL(`../../../docs/${language}-client.md`, import.meta.url),
+    new URL(`../../../docs/guides/${language}-client.md`, import.meta.url),
     "utf8",
   );
   const project = path.join(city.directory, language);

@@ -1,4 +1,4 @@
-// The test vectors of displayed poses and corrections, which docs/protocol.md describes.
+// The test vectors of displayed poses and corrections, which docs/reference/protocol.md describes.
 #include <gtest/gtest.h>
 
 #include <fstream>

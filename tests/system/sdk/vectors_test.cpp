@@ -1,4 +1,4 @@
-// The protocol's test vectors, which docs/protocol.md describes.
+// The protocol's test vectors, which docs/reference/protocol.md describes.
 #include <gtest/gtest.h>
 
 #include <boost/algorithm/hex.hpp>

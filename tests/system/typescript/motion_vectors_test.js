@@ -1,4 +1,4 @@
-// The test vectors of displayed poses and corrections, which docs/protocol.md describes.
+// The test vectors of displayed poses and corrections, which docs/reference/protocol.md describes.
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import { test } from "node:test";

@@ -30,7 +30,7 @@ test("the example of the manual compiles and runs", async () => {
     fs.writeFileSync(path.join(project, "package.json"), '{"type": "module"}');
     run("npm", "install", "--silent", "--prefer-offline", "--no-audit", `./${tarball}`);
 
-    const manual = fs.readFileSync(path.join(ROOT, "docs/typescript-client.md"), "utf8");
+    const manual = fs.readFileSync(path.join(ROOT, "docs/guides/typescript-client.md"), "utf8");
     fs.writeFileSync(path.join(project, "player.ts"), manual.match(/```ts\n(.*?)```/s)[1]);
     const typeOptions = ["--typeRoots", path.join(ROOT, "node_modules/@types"), "--types", "node"];
     run(

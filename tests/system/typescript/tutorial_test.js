@@ -1,4 +1,4 @@
-// Follows docs/tutorial.md in an empty directory, with the tarball of `make package`. The sentence
+// Follows docs/guides/tutorial.md in an empty directory, with the tarball of `make package`. The sentence
 // before each fenced block says what to do with it.
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
@@ -22,7 +22,7 @@ function unpackPackage(directory) {
 }
 
 function listSteps() {
-  const page = fs.readFileSync(path.join(ROOT, "docs/tutorial.md"), "utf8");
+  const page = fs.readFileSync(path.join(ROOT, "docs/guides/tutorial.md"), "utf8");
   const matches = [...page.matchAll(/((?:.+\n)+)\n```\w+\n([^]*?)```/g)];
   assert.equal(matches.length, page.match(/^```\w/gm).length);
   return matches.map(([, paragraph, block]) => [paragraph.replaceAll("\n", " "), block]);

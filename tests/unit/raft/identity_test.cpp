@@ -164,8 +164,8 @@ TEST(RaftIdentityTest, OldDiskOfASoleVoterAwaitsAConnectedSeedWithoutATimeout) {
   EXPECT_EQ(restart_former_sole_voter(/*is_seed_running=*/true), "");
 }
 
-// Expected to fail: a limit of docs/consensus.md. The disk, the seeds and the input equal those of
-// a restart before the growth.
+// Expected to fail: a limit of docs/internals/consensus.md. The disk, the seeds and the input equal
+// those of a restart before the growth.
 TEST(RaftIdentityTest, KnownDefectOldDiskOfASoleVoterElectsItselfWithoutAReachableSeed) {
   const std::string violation = restart_former_sole_voter(/*is_seed_running=*/false);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "leader completeness");
@@ -235,8 +235,8 @@ TEST(RaftIdentityTest, SoleVoterRestartsWithoutItsRemovedSeeds) {
   scenario.commit_command("after the restart");
 }
 
-// Expected to fail: a limit of docs/consensus.md. The disk, the seeds and the input equal those of
-// the previous test.
+// Expected to fail: a limit of docs/internals/consensus.md. The disk, the seeds and the input equal
+// those of the previous test.
 TEST(RaftIdentityTest, KnownDefectOldDiskOfASoleVoterIgnoresAnAddressThatWasAddedAgain) {
   Scenario scenario({.voter_count = 2});
   ASSERT_EQ(scenario.change_membership(0, &Node::remove_member, "1"), ChangeResult::accepted);
@@ -254,7 +254,7 @@ TEST(RaftIdentityTest, KnownDefectOldDiskOfASoleVoterIgnoresAnAddressThatWasAdde
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "leader completeness");
 }
 
-// Expected to fail: a limit of docs/consensus.md. No disk has the entry any more.
+// Expected to fail: a limit of docs/internals/consensus.md. No disk has the entry any more.
 TEST(RaftIdentityTest, KnownDefectOldDiskAndEmptyDiskLoseAnEntryWithoutAnError) {
   Scenario scenario;
   const Disk old_disk = scenario.get_replica(0).disk;

@@ -103,7 +103,7 @@ class ClientChecker {
   }
 
   void check_timeout(const ReceivedResult& result) {
-    constexpr Duration object_wait_timeout = 20s;  // From docs/limits.md.
+    constexpr Duration object_wait_timeout = 20s;  // From docs/reference/limits.md.
     const auto sent =
         std::ranges::lower_bound(client_.actions, result.sequence, {}, &ActionInput::sequence);
     if (sent == client_.actions.end() || result.time >= sent->send_time + object_wait_timeout)

@@ -1,4 +1,4 @@
-// Checks the events that a client received against the log's; docs/events.md has the rules.
+// Checks the events that a client received against the log's; docs/guides/events.md has the rules.
 #pragma once
 
 #include "tools/checker/checks/run_context.h"

@@ -124,7 +124,7 @@ bool has_held_crowd(const std::vector<Census>& censuses, const Rectangle& first,
   });
 }
 
-// The weights of docs/partitioning.md, by partition and by session.
+// The weights of docs/internals/partitioning.md, by partition and by session.
 struct Weights {
   std::map<std::uint32_t, double> partitions;
   std::map<std::uint32_t, double> sessions;

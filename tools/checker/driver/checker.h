@@ -1,4 +1,4 @@
-// Checks a run against the promises and computes its metrics; see docs/checker.md.
+// Checks a run against the promises and computes its metrics; see docs/internals/checker.md.
 #pragma once
 
 #include <functional>

@@ -6,7 +6,7 @@
 namespace nimbara::bench {
 namespace {
 
-// From docs/limits.md.
+// From docs/reference/limits.md.
 constexpr std::size_t max_root_byte_count = std::size_t{8} << 20U;
 constexpr std::size_t object_overhead_byte_count = 128;
 constexpr std::size_t max_rerouted_message_count = 1'024;

@@ -9,7 +9,7 @@ namespace {
 // A partition runs at most 8 steps ahead of what the log has confirmed to it, and its feed of doors
 // comes from the same leader. The rest is for the new snapshot after a leader change.
 constexpr std::size_t max_door_age_step_count = 20;
-constexpr Duration max_neighbour_feed_age = 500ms;  // From docs/districts.md.
+constexpr Duration max_neighbour_feed_age = 500ms;  // From docs/internals/districts.md.
 
 }  // namespace
 

@@ -9,7 +9,7 @@ constexpr std::size_t prefetch_row_count = 16;
 constexpr std::int64_t momentum_clock_tolerance_us = 100'000;
 // Momentum lasts 2 s from the dismount, and a step that catches up has a slot before it.
 constexpr std::int64_t max_remaining_momentum_us = 3'000'000;
-// From docs/game.md and docs/levels.md.
+// From docs/reference/game.md and docs/guides/levels.md.
 constexpr double max_fall_speed_mps = 50;
 constexpr float max_report_jitter_s = 0.25F;
 constexpr float allowance_rounding_fraction = 0.001F;  // Of the saved allowance, in each step.

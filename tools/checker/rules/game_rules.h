@@ -1,4 +1,5 @@
-// The checker's own statement of the built-in game's rules: docs/game.md and docs/roleplay.md.
+// The checker's own statement of the built-in game's rules: docs/reference/game.md and
+// docs/guides/roleplay.md.
 #pragma once
 
 #include "protocol/content.pb.h"

@@ -10,7 +10,7 @@ namespace {
 using enum proto::ResultCode;
 using Action = proto::Action;
 
-// From docs/limits.md.
+// From docs/reference/limits.md.
 constexpr std::size_t max_offer_count = 64;
 constexpr std::size_t max_sender_offer_count = 8;
 constexpr std::size_t max_offer_byte_count = 7'168;

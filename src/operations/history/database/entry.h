@@ -1,4 +1,4 @@
-// One row of the history: a transfer or an event. docs/history.md describes the names.
+// One row of the history: a transfer or an event. docs/operations/history.md describes the names.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>

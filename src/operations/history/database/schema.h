@@ -1,4 +1,4 @@
-// The tables of the history database. docs/history.md describes them.
+// The tables of the history database. docs/operations/history.md describes them.
 #pragma once
 
 #include "operations/history/database/sqlite.h"

@@ -1,4 +1,5 @@
-// Delivers the selected entries of the history to one URL. docs/webhooks.md has the contract.
+// Delivers the selected entries of the history to one URL. docs/operations/webhooks.md has the
+// contract.
 #pragma once
 
 #include <condition_variable>

@@ -139,7 +139,7 @@ export class Cluster extends ProcessGroup {
     });
   }
 
-  // The steps of docs/operations.md for a replica's new address.
+  // The steps of docs/operations/operations.md for a replica's new address.
   async moveReplica(index) {
     const shard = Math.floor(index / 3);
     const [oldAddress, newAddress] = [this.replicas[index], allocateAddress()];

@@ -1,4 +1,4 @@
-// The forced recovery of docs/operations.md after the loss of two disks.
+// The forced recovery of docs/operations/operations.md after the loss of two disks.
 import fs from "node:fs";
 import { sleep } from "../../../audit/support.js";
 import { Cluster, allocateAddress, requireCommand } from "./cluster.js";

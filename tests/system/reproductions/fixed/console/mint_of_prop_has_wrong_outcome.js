@@ -1,4 +1,4 @@
-// The staff command `mint` with a prop's type gets MALFORMED, and docs/staff.md says WRONG_KIND. --control mints an account.
+// The staff command `mint` with a prop's type gets MALFORMED, and docs/operations/staff.md says WRONG_KIND. --control mints an account.
 import { Cluster, IS_CONTROL, expectEqual } from "../../harness/index.js";
 
 const cluster = await Cluster.start({ hasConsole: true, tables: `[types.sign]\nkind = "${IS_CONTROL ? "account" : "prop"}"` });

@@ -1,4 +1,4 @@
-// Status 413 has a plain text body, although docs/http-api.md says that its `error` names the cause. --control sends a
+// Status 413 has a plain text body, although docs/reference/http-api.md says that its `error` names the cause. --control sends a
 // body below the limit of 65,536 bytes, which gets status 400.
 import { Cluster, IS_CONTROL, expectEqual, requireCommand } from "../../harness/index.js";
 

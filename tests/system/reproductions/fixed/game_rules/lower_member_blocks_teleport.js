@@ -1,5 +1,5 @@
 // A staff teleport to the ground fails if a member of the target's group is lower than the target, with the outcome
-// OUT_OF_RANGE, which docs/staff.md doesn't list. --control has both members at the same height.
+// OUT_OF_RANGE, which docs/operations/staff.md doesn't list. --control has both members at the same height.
 import { Cluster, IS_CONTROL, callAction, expectEqual, pollCondition, requireOk } from "../../harness/index.js";
 
 const cluster = await Cluster.start();

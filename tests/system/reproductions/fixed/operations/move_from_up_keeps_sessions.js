@@ -1,4 +1,4 @@
-// Moving a city from `nimbara up` to separate machines, as docs/deployment.md describes, leaves its players without a
+// Moving a city from `nimbara up` to separate machines, as docs/operations/deployment.md describes, leaves its players without a
 // gateway: they know only the two of `up`. Each further machine is another loopback address.
 import fs from "node:fs";
 import { Client } from "@nimbara/client";

@@ -6,7 +6,7 @@ import { spawnSync } from "node:child_process";
 import fs from "node:fs";
 import { IS_CONTROL, expectEqual } from "../../harness/index.js";
 
-const manual = fs.readFileSync(new URL("../../../../../docs/deployment.md", import.meta.url), "utf8");
+const manual = fs.readFileSync(new URL("../../../../../docs/operations/deployment.md", import.meta.url), "utf8");
 const advice = IS_CONTROL ? "" : manual.match(/```sh\n([^`]*rto_min[^`]*)```/)[1];
 const { stdout, stderr } = spawnSync("unshare", ["--net", "sh", "-c", `
 ip link add eth0 type veth peer name eth1 && ip link set eth0 up && ip link set eth1 up

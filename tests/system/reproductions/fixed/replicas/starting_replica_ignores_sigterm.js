@@ -1,4 +1,4 @@
-// A replica that starts on a hung disk ignores SIGTERM indefinitely; docs/operations.md promises an exit after 10 s.
+// A replica that starts on a hung disk ignores SIGTERM indefinitely; docs/operations/operations.md promises an exit after 10 s.
 // --control stalls the syncs after the start.
 import { hasStalledSync, prepareSyncStalls, stallSyncs } from "../../harness/disk_faults.js";
 import { Cluster, IS_CONTROL, expectEqual, pollCondition, waitUntil } from "../../harness/index.js";
