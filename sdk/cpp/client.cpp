@@ -272,8 +272,11 @@ class Client::Session final : private sdk::GatewayPair::Listener {
     }
 
     if (frame.has_welcome()) {
-      handle_event({is_login ? ConnectionEvent::Type::logged_in : ConnectionEvent::Type::switched,
-                    gateways_.get_active_address()});
+      const char* cause = sdk::get_cause_name(gateways_.take_switch_cause());
+      handle_event(
+          {.type = is_login ? ConnectionEvent::Type::logged_in : ConnectionEvent::Type::switched,
+           .address = gateways_.get_active_address(),
+           .detail = is_login ? "" : cause});
     }
     if (has_definition_changed) observer_.handle_definition(definition_);
     if (have_world_fields_changed) observer_.handle_world_fields(world_fields_);

@@ -203,7 +203,8 @@ void GatewayPair::handle_active_message(GatewayConnection& active, std::string_v
     if (standby_) standby_->send_ping(shard_);
   }
   // Right after a frame, the new gateway has almost a whole slot until the next one.
-  if (active_ && policy_.take_swap(*active_)) swap_connections();
+  if (const auto cause = active_ ? policy_.take_swap(*active_) : std::nullopt)
+    swap_connections(*cause);
 }
 
 void GatewayPair::handle_standby_message(GatewayConnection& standby, std::string_view bytes) {
@@ -272,9 +273,20 @@ void GatewayPair::handle_close(const Close& close) {
   }
 }
 
+// Call it before the standby takes over.
+void GatewayPair::record_switch(SwitchCause cause) {
+  const bool is_planned = cause == SwitchCause::advice || cause == SwitchCause::session_count;
+  const std::string former_address = std::exchange(
+      faulty_address_, is_planned || !proof_ ? std::string() : get_advertised_active_address());
+  const bool is_return =
+      is_planned && standby_ && standby_->get_advertised_address() == former_address;
+  switch_cause_ = is_return ? SwitchCause::recovery : cause;
+}
+
 // Both connections stay open.
-void GatewayPair::swap_connections() {
+void GatewayPair::swap_connections(SwitchCause cause) {
   if (!active_ || !standby_ || !standby_->is_authenticated()) return;
+  record_switch(cause);
   redundant_.close_connection();
   active_->send_deactivation();
   std::swap(active_, standby_);
@@ -291,6 +303,7 @@ void GatewayPair::drop_active(const std::string& detail) {
   } else {
     chooser_.avoid_gateway(get_advertised_active_address(), failure_avoidance);
   }
+  record_switch(SwitchCause::closed);
   redundant_.close_connection();
   active_ = std::exchange(standby_, std::nullopt);
   policy_.forget_standby();

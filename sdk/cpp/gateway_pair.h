@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "client.h"
@@ -39,6 +40,10 @@ class GatewayPair {
   // Final: nothing is dialled afterwards.
   void close_connections();
   void set_poll_interval(Duration interval) { policy_.set_poll_interval(interval); }
+  // Call it once for each welcome.
+  [[nodiscard]] SwitchCause take_switch_cause() {
+    return std::exchange(switch_cause_, SwitchCause::thread);
+  }
 
   [[nodiscard]] std::uint64_t get_login_epoch() const { return proof_ ? proof_->login_epoch() : 0; }
   [[nodiscard]] std::string get_active_address() const { return get_address(active_); }
@@ -67,7 +72,8 @@ class GatewayPair {
   void handle_advice(const proto::FromGateway::Advice& advice);
   void handle_queue_status(const proto::QueueStatus& status);
   void handle_close(const proto::FromGateway::Close& close);
-  void swap_connections();
+  void record_switch(SwitchCause cause);
+  void swap_connections(SwitchCause cause);
   void drop_active(const std::string& detail);
   void drop_standby(const std::string& detail, bool was_ready);
   void drop_candidate();
@@ -101,6 +107,8 @@ class GatewayPair {
   Instant candidate_time_;                  // Of the next search for a better standby.
   std::optional<Instant> next_trial_time_;  // Set during a stall.
   std::optional<Instant> trial_end_time_;   // Set if the latest candidate is a trial candidate.
+  SwitchCause switch_cause_ = SwitchCause::thread;  // Of the next welcome.
+  std::string faulty_address_;  // Of the gateway that the client last left for a fault.
   RedialSchedule redials_;
   std::uint32_t login_id_ = static_cast<std::uint32_t>(environment_.draw_random_number());
   std::optional<proto::SessionProof> proof_;

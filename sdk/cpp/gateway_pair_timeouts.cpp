@@ -38,7 +38,7 @@ Instant GatewayPair::check_active(Instant now) {
     if (now < abandon_time) {
       // The suspicion may be false, so the connection stays open until its own timeout.
       chooser_.avoid_gateway(active_->get_advertised_address(), failure_avoidance);
-      swap_connections();
+      swap_connections(SwitchCause::silence);
     } else {
       redials_.record_timeout();
       environment_.close(active_->get_id());

@@ -1,6 +1,7 @@
 #include "switch_policy.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 namespace nimbara::sdk {
@@ -57,6 +58,12 @@ Duration get_standby_delay(const GatewayConnection& standby) {
 
 }  // namespace
 
+const char* get_cause_name(SwitchCause cause) {
+  constexpr std::array names{"thread", "closed",   "silence",      "slow",
+                             "advice", "recovery", "session_count"};
+  return names.at(static_cast<std::size_t>(cause));
+}
+
 void SwitchPolicy::forget_standby() { standby_ = {}; }
 
 void SwitchPolicy::delay_move() {
@@ -108,13 +115,14 @@ void SwitchPolicy::record_heartbeat(const proto::FromGateway::Heartbeat& heartbe
   standby_.is_swap_due = !heartbeat.is_recovering() && decide_rebalancing(active, standby);
 }
 
-bool SwitchPolicy::take_swap(const GatewayConnection& active) {
-  if (std::exchange(standby_.is_swap_due, false)) return true;
+std::optional<SwitchCause> SwitchPolicy::take_swap(const GatewayConnection& active) {
+  if (std::exchange(standby_.is_swap_due, false))
+    return chooser_.has_advice() ? SwitchCause::advice : SwitchCause::session_count;
   const Instant now = active.get_receive_time();
-  if (!standby_.departure || now < standby_.departure->time) return false;
+  if (!standby_.departure || now < standby_.departure->time) return std::nullopt;
   const Duration threshold = standby_.departure->threshold;
   standby_.departure.reset();
-  if (active.get_min_delay() <= threshold) return false;
+  if (active.get_min_delay() <= threshold) return std::nullopt;
   if (now > departure_time_ + max_departure_interval) departure_interval_ = {};
   departure_interval_ =
       std::clamp(2 * departure_interval_, min_departure_interval, max_departure_interval);
@@ -123,7 +131,7 @@ bool SwitchPolicy::take_swap(const GatewayConnection& active) {
   const bool is_repeated = departure_interval_ > min_departure_interval;
   move_time_ =
       std::max(move_time_, now + (is_repeated ? max_departure_interval : min_move_interval));
-  return true;
+  return SwitchCause::slow;
 }
 
 Instant SwitchPolicy::probe_standby(const GatewayConnection& active, GatewayConnection& standby,

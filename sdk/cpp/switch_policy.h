@@ -9,6 +9,19 @@
 
 namespace nimbara::sdk {
 
+enum class SwitchCause : std::uint8_t {
+  thread,         // The gateway moved the connection to another of its threads.
+  closed,         // The active connection ended.
+  silence,        // The gateway or its link to the log timed out.
+  slow,           // The standby has a lower delay.
+  advice,         // The character's area has another gateway.
+  recovery,       // The client returns to the gateway that it left for one of the three faults.
+  session_count,  // Without advice, the standby has fewer sessions.
+};
+
+// Returns the enumerator's name, which is the `detail` of ConnectionEvent::Type::switched.
+[[nodiscard]] const char* get_cause_name(SwitchCause cause);
+
 // `shard` is the character's.
 class SwitchPolicy {
  public:
@@ -31,8 +44,8 @@ class SwitchPolicy {
   void record_heartbeat(const proto::FromGateway::Heartbeat& heartbeat,
                         const GatewayConnection& standby, GatewayConnection& active,
                         std::uint32_t shard);
-  // Returns whether a planned swap is due. Call it after each message of `active`.
-  [[nodiscard]] bool take_swap(const GatewayConnection& active);
+  // Returns the cause of a planned swap that is due. Call it after each message of `active`.
+  [[nodiscard]] std::optional<SwitchCause> take_swap(const GatewayConnection& active);
   // Pings the standby while the active gateway makes no progress. Returns a time that is not after
   // `now` only if the client must switch.
   [[nodiscard]] Instant probe_standby(const GatewayConnection& active, GatewayConnection& standby,

@@ -419,7 +419,10 @@ void Metrics::summarize_run(Report& report) const {
     for (const ConnectionEvent& event : client.connection_events) {
       if (event.type != ConnectionEventType::gateway_switched) continue;
       ++switch_count;
-      if (event.time >= context_.history.harness.load_start_time) ++load_switch_count;
+      if (event.time < context_.history.harness.load_start_time) continue;
+      ++load_switch_count;
+      if (!event.detail.empty())
+        ++report.metrics["gateway_switch_count_during_load:" + event.detail];
     }
     skipped_count += static_cast<double>(client.skipped_action_count);
   }
