@@ -4,6 +4,7 @@
 #include "gateway/server/gateway.h"
 #include "protocol/client.pb.h"
 #include "protocol/codec/client_rows.h"
+#include "protocol/codec/state_patch.h"
 #include "simulator/simulated_cluster.h"
 #include "tests/fuzz/targets/support.h"
 #include "tests/unit/gateway/support/fake_log.h"
@@ -163,11 +164,31 @@ std::vector<Input> make_reply_seeds() {
   return {record_replies(), fragments};
 }
 
+// The first payload is a public state. The second is tried both as its successor and as a patch.
+bool run_state_patch(const Input& input) {
+  if (input.size() < 2) return false;
+  const std::string& before = input[0].payload;
+  ByteBuffer patch;
+  append_state_patch(before, input[1].payload, patch);
+  std::string after;
+  NIMBARA_CHECK(apply_state_patch(before, patch.get_bytes(), after) && after == input[1].payload,
+                "the patch does not reproduce the successor");
+  return apply_state_patch(before, input[1].payload, after);
+}
+
+std::vector<Input> make_state_patch_seeds() {
+  const std::string before = "\x08\x01\x12\x03old\x18\x02";
+  ByteBuffer patch;
+  append_state_patch(before, "\x08\x01\x12\x05newer\x18\x02", patch);
+  return {{{0, before}, {0, std::string(patch.get_bytes())}}};
+}
+
 }  // namespace
 
 std::vector<Target> list_client_protocol_targets() {
   return {{"to_gateway", proto::ToGateway::descriptor(), run_requests, make_request_seeds},
-          {"from_gateway", proto::FromGateway::descriptor(), run_replies, make_reply_seeds}};
+          {"from_gateway", proto::FromGateway::descriptor(), run_replies, make_reply_seeds},
+          {"state_patch", nullptr, run_state_patch, make_state_patch_seeds}};
 }
 
 }  // namespace nimbara::fuzz

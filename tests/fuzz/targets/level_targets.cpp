@@ -1,6 +1,10 @@
-// glTF files.
+// glTF files, and the stored assets that `apply` derives from them.
+#include <zstd.h>
+
 #include "core/check.h"
 #include "level/json_element.h"
+#include "level/level_codec.h"
+#include "storage/encoding.h"
 #include "tests/fuzz/targets/fuzz_target.h"
 #include "tests/unit/level/gltf_builder.h"
 
@@ -99,11 +103,44 @@ std::vector<Input> make_level_value_seeds() {
   return seeds;
 }
 
+// The first payload is an asset's body, which the target compresses. An odd `control` selects a
+// navmesh instead of triangles.
+bool run_level_asset(const Input& input) {
+  if (input.empty()) return false;
+  const std::string& body = input[0].payload;
+  std::string frame(ZSTD_compressBound(body.size()), '\0');
+  frame.resize(ZSTD_compress(frame.data(), frame.size(), body.data(), body.size(), 1));
+  std::string asset;
+  storage::append_integer(asset, level::asset_format_version);
+  asset += frame;
+  try {
+    if (input[0].control % 2 == 0) {
+      const std::vector<level::Triangle> triangles = level::decode_triangles(asset);
+      NIMBARA_CHECK(level::decode_triangles(level::encode_triangles(triangles)) == triangles,
+                    "a round trip changes the triangles");
+    } else {
+      const level::Navmesh navmesh = level::decode_navmesh(asset);
+      NIMBARA_CHECK(level::decode_navmesh(level::encode_navmesh(navmesh)) == navmesh,
+                    "a round trip changes the navmesh");
+    }
+    return true;
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
+
+std::vector<Input> make_level_asset_seeds() {
+  std::string navmesh_body(sizeof(Vector3) + (2 * sizeof(std::uint32_t)), '\1');
+  storage::append_integer<std::uint32_t>(navmesh_body, 4);
+  return {{{0, std::string(2 * sizeof(level::Triangle), '\1')}}, {{1, navmesh_body + "tile"}}};
+}
+
 }  // namespace
 
 std::vector<Target> list_level_targets() {
   return {{"level", nullptr, run_level, make_level_seeds},
-          {"level_value", nullptr, run_level_value, make_level_value_seeds}};
+          {"level_value", nullptr, run_level_value, make_level_value_seeds},
+          {"level_asset", nullptr, run_level_asset, make_level_asset_seeds}};
 }
 
 }  // namespace nimbara::fuzz

@@ -1,11 +1,15 @@
-// What operators supply: world files, backup files, join tokens, HTTP forms and times.
+// What operators supply: world files, backup files, erasure lists, join tokens, HTTP forms and
+// times.
 #include <zstd.h>
 
+#include <fstream>
+#include <ranges>
 #include <sstream>
 
 #include "http/http_server.h"
 #include "operations/backup/backup_set.h"
 #include "operations/history/database/time_text.h"
+#include "operations/history/service/erasure_list.h"
 #include "operations/launcher/join_token.h"
 #include "protocol/join.pb.h"
 #include "simulator/memory_file_system.h"
@@ -192,11 +196,38 @@ std::vector<Input> make_form_seeds() {
   return {{{0, "name=a+b%26&empty&at=2027-01-07T22:30:05.5%2B01:00"}}, {{0, "at=99999.5d"}}};
 }
 
+// Each step is a line.
+bool run_erasure_list(const Input& input) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path file = history::get_erasure_file(directory.get_path());
+  {
+    std::ofstream stream(file);
+    for (const Step& step : input) stream << step.payload << '\n';
+  }
+  history::ErasureList list;
+  try {
+    list = history::read_erasure_list(file);
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+  const std::filesystem::path copy = directory.get_path() / "copy.txt";
+  history::extend_erasure_list(copy, list);
+  NIMBARA_CHECK(std::ranges::equal(std::views::keys(history::read_erasure_list(copy)),
+                                   std::views::keys(list)),
+                "a copy of the erasure list has other characters");
+  return true;
+}
+
+std::vector<Input> make_erasure_list_seeds() {
+  return {{{0, ""}, {0, "2027-01-07T22:30:05Z 17 00c0ffee"}, {0, "5d 18 1\r"}}};
+}
+
 }  // namespace
 
 std::vector<Target> list_operator_targets() {
   return {{"world", nullptr, run_world, make_world_seeds},
           {"backup", proto::BackupManifest::descriptor(), run_backup, make_backup_seeds},
+          {"erasure_list", nullptr, run_erasure_list, make_erasure_list_seeds},
           {"join_token", proto::JoinToken::descriptor(), run_join_token, make_join_token_seeds},
           {"form", nullptr, run_forms, make_form_seeds}};
 }
