@@ -1,5 +1,5 @@
 #!/usr/bin/env node
-// One machine's part of a rehearsal; see docs/internals/rehearsal.md. Every machine gets the same arguments
+// One machine's part of a rehearsal; see docs/internals/scenarios.md. Every machine gets the same arguments
 // except --host. The first host of --bots coordinates: it prepares the city and prints the report.
 import fs from "node:fs";
 import path from "node:path";
@@ -12,7 +12,19 @@ import { Operations } from "./operations.js";
 import { runCommand, SupervisedServer } from "./processes.js";
 
 const usage = `usage: NIMBARA_REHEARSAL_SECRET=TEXT run.js SCENARIO DIRECTORY --host HOST
-  --replicas HOSTS --gateways HOSTS --nodes HOSTS --bots HOSTS [OPTION...]`;
+  --replicas HOSTS --gateways HOSTS --nodes HOSTS --bots HOSTS [OPTION...]
+
+  --executable FILE    The nimbara binary (build/release/nimbara)
+  --seed N             Replaces the scenario's seed
+  --shard-count N      Must equal the scenario's (1)
+  --first-port N       The coordinator's port; replicas and then gateways take the next ones (7100)
+  --setup-s N          Seconds from the start of the last server until the load (30)
+  --restart-after-s N  Seconds until a server that has exited is restarted (5)
+  --timeout-s N        The longest wait for another machine, or for the end of the load (3600)
+  --faults FILE        The list of injected faults, which the coordinator reads after the load
+  --operations HOST    Runs the console and a continuous backup there, and checks both
+
+The exit code is that of nimbara bench, or 2 if a step before the check failed.`;
 const hostOptions = ["replicas", "gateways", "nodes", "bots"];
 const numberDefaults = {
   "shard-count": 1,

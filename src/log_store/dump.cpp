@@ -1,3 +1,14 @@
+// A reader that replays a dump needs these rules, which the records imply. Every object that a
+// batch moves or names in an operation gets the batch's tick, and so do its root holder and the
+// target of a consumed or refused message. Session 1 is the genesis session, and each accepted
+// `open_session` gets the next number. The roots of `create_world` start at epoch 1. A `claim_key`
+// without an object creates a dormant character at epoch 1, whose id is the next one after those of
+// the initial world, of placements and of earlier claims. The roots of `new_objects` start at epoch
+// 1 too. An import grants a root at the epoch of its seal; ids of other shards exceed 2^53.
+//
+// A checkpoint is read from its file, not computed by the replay. Its dormant objects are listed in
+// `objects`, except groups that are still as CreateWorld.dormant_groups supplied them. In JSON,
+// each record also has `is_rejected`.
 #include "log_store/dump.h"
 
 #include <fmt/core.h>

@@ -1,3 +1,12 @@
+// Shard 0 saves the definition, the new objects and their keys in one record, which is accepted
+// only on top of the version that it was computed from. The objects then move to their districts,
+// and the other shards get the definition from shard 0's leader. If a shard has another definition
+// under the same or a higher version, `apply` raises the version and replaces it, but keeps the
+// type versions and former defaults that only such a shard has.
+//
+// Beyond 512 KiB of new objects, the placements without any `unique_key` follow in further records,
+// so a taken key refuses the whole edit. If the placements with a key exceed 16 MiB, they are
+// divided too.
 #include "world/change_planner.h"
 
 #include <fmt/core.h>

@@ -1,3 +1,8 @@
+// Actions arrive as a Poisson process. A bot ranks by id the targets that are in range and valid in
+// its view, and never names an item that it has promised in a pending action or offer. If a kind is
+// impossible it draws another; if all are, the input counts as skipped. A trade offers an item for
+// its price, and its latency starts at the partner's automatic acceptance. A mount ends after 5 to
+// 20 s and a grapple after 1 to 4 s.
 #include "tools/bots/background_actions.h"
 
 #include <utility>

@@ -1,3 +1,18 @@
+// The patterns of a scenario's bursts send these inputs:
+// - `independent`: One per player, each with its own item or target as far as they suffice.
+// - `race`: Players are assigned in turn to `contested_object_count` items, vehicles, doors or
+//   players. Contested players are extra ones who stand still. Each `consume` has its own item.
+// - `double_spend`: Each player sends one action twice, with one item or its whole balance, to two
+//   recipients if the action has one.
+// - `cycle`: Each player targets the next in a ring of `cycle_length`, or the next player's object.
+// - `disconnect_after_send`: One input, an abrupt close, a login, and a resend with the same
+//   sequence.
+//
+// Up to 2 s before a burst its participants stop and become eligible: they teleport into range and
+// create an item if they need one. A trade succeeds by its acceptance. Background actions leave a
+// burst's targets alone. Churn and NPC routes are sent by extra characters, beyond the count in
+// `objects`. Only those, burst participants, and bots that teleport, link vehicles or set script
+// costs get privileged tokens.
 #include "tools/bots/burst_participant.h"
 
 #include "tools/bots/actions.h"

@@ -1,3 +1,7 @@
+// A group forms 3 s before its window, or during setup. The root vehicle's first rider steers. At
+// the end of the window the riders of a `vehicle` dismount, and the other patterns release the
+// links to their vehicles and container. A remount leaves the vehicle for 1 s; a rider who is then
+// out of range teleports to it.
 #include "tools/bots/group_rider.h"
 
 #include "tools/bots/actions.h"

@@ -1,3 +1,8 @@
+// A network profile applies from time 0, to the messages of the bot's connections. Each keeps its
+// order: a loss delays it by one round trip plus 50 ms per lost packet, and reordering by 10 ms.
+// The losses of two connections are independent. With a downlink or read limit, the connections
+// pass through a proxy with a 64 KiB receive buffer. It stops reading, so the gateway's socket gets
+// real back-pressure. A bot's connections share one limit.
 #include "tools/bots/impaired_network.h"
 
 namespace nimbara::bench {

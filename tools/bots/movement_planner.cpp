@@ -1,3 +1,24 @@
+// The patterns of a scenario's movement_phases are:
+// - `idle`: Moves with zero velocity.
+// - `wander`: Random waypoints in `zone`, with rests that add up to `idle_fraction`.
+// - `stroll`: Walks of 2 to 15 m in `zone`, each at a new speed, with sidesteps, and stops that add
+//   up to `idle_fraction`. A player accelerates at 2 m/s² and turns at 180°/s at most. NPCs
+//   `wander` instead.
+// - `travel`: To a random point of `zone`, then `wander`.
+// - `travel_repeatedly`: A new point of `zone` on each arrival.
+// - `follow_path`: Along `path` from its nearest segment, within a band `lateral_spread_m` wide. At
+//   the end it loops, wanders in `final_zone` or stops.
+// - `disperse`: Away from the cohort's centroid, up to the edge of the city.
+// - `teleport`: One teleport into `zone` within `spread_s`, then `wander`.
+// - `alternate_teleport`: Teleports to each of `zones` in turn, and wanders there for `dwell_s`
+//   (5).
+// - `oscillate_at_boundary`: Each pair teleports to a boundary between two owners in `zone`, and
+//   crosses it in opposite directions, with `amplitude_m` (5) and `period_s` (4).
+//
+// `retarget_period_s` draws a new destination periodically. Bots pass doors at 1.5 m. A player on
+// foot is limited to 8 m/s; a higher `speed_mps` prints a warning. A named placement of NPCs may be
+// listed in `cohorts`, with any pattern. Its NPCs get their routes and teleports within about 5 s
+// of the due time, and keep the last route after the phase.
 #include "tools/bots/movement_planner.h"
 
 #include <numbers>

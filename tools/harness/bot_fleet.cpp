@@ -1,3 +1,25 @@
+// The bots run on one thread per 160, each with cores of its own. A thread wakes every 0.5 ms, and
+// sends every due input before it decodes the next frame. A frame's time is the kernel's timestamp
+// of its arrival, so a latency ends at the client's socket. Other threads compute the TLS
+// handshakes, which offer X25519 first.
+//
+// A bot needs up to three file descriptors. If the hard limit of one process is too low for all
+// bots, the harness divides them among several processes, which share the players' positions and
+// targets. A scenario with `degrade_network` or `oscillate_at_boundary` needs one process, and
+// `gateway_with_most_sessions` counts only the bots of the first.
+//
+// With `run.light_bots`, the bots outside the recording tenth decode only what their own group
+// needs. They keep their sockets, TLS, inputs, results and gateway switches, and the checker still
+// audits each one's own character. Only the tenth then checks the tick order of the skipped
+// objects, so leave the option off in a scenario that tests correctness.
+//
+// All bots of such a run take their targets from an index of the generated world, in which the bots
+// of the same machine publish their positions and vehicles, so the servers can't tell the two kinds
+// apart. Objects that churn creates are therefore no targets. With several shares, a bot trades
+// only within its share, and may try to mount a vehicle that another share has moved.
+//
+// The setup of such a run also waits, for at most 30 s, until the bots have dialled their standby
+// and advised gateways.
 #include "tools/harness/bot_fleet.h"
 
 #include <fmt/core.h>

@@ -1,3 +1,33 @@
+// The actions of a scenario's faults have these effects:
+// - `kill`: SIGKILL.
+// - `pause`: SIGSTOP for `duration_s`.
+// - `partition`: For `duration_s`, nothing passes between the targets and `peers` (`all`,
+//   `gateways`, `log_replicas`) in `direction` (`both`, `inbound`, `outbound`). Such a scenario
+//   runs all links between servers through a proxy, which adds latency.
+// - `degrade_network`: For `duration_s`, each write between the targets and `peers` in `direction`
+//   takes `delay_ms` plus up to `jitter_ms` longer, and `loss_percent` of its 1,460-byte packets
+//   are lost. For a gateway, `all` includes its clients. Links keep their order: a loss costs one
+//   round trip, plus 50 ms if it hits a write's last packet. TCP's congestion window is not
+//   modelled. It uses the proxy of `partition`.
+// - `reclaim`: SIGTERM as a notice of `notice_s`, and SIGKILL after `kill_after_s`.
+// - `wipe_disk`: SIGKILL, and a restart with an empty data directory. Only the checker reads the
+//   old one.
+// - `power_loss`: SIGKILL. A replica then loses every write that no sync of its file followed, and
+//   every creation, rename and removal that no sync of its data directory followed.
+// - `delay_disk`: For `duration_s`, each sync takes `fsync_delay_ms` longer.
+// - `fail_disk_writes`: For `duration_s`, writes and syncs fail with the errno `error` (`EIO`), so
+//   the replica exits. It is restarted each second, or only `restart_after_s` after the fault's
+//   end.
+// - `step_wall_clock`: Adds `offset_s` to the targets' wall clocks, for `duration_s` or for good.
+// - `limit_cpu`: For `duration_s`, the targets run only in `quota_percent` of each `period_ms`.
+// - `steal_cpu`: Like `limit_cpu`, in random bursts: the running and the stopped periods are
+//   exponentially distributed, with the means that `quota_percent` and `period_ms` (100) give.
+// - `add_simulation_nodes`: Starts `additional_simulation_node_count` nodes.
+//
+// The disk and clock faults act below the servers' calls to the C library, through a library that
+// the harness preloads only in scenarios that have them. Simulation nodes and gateways have no
+// files, so `delay_disk` and `fail_disk_writes` don't affect them. Without `duration_s`, a
+// condition lasts to the end of the run. A `power_loss` still closes the process's connections.
 #include "tools/harness/fault_injector.h"
 
 #include <fmt/format.h>

@@ -1,3 +1,11 @@
+// The report's `processes` has these figures for each server over the load, faults included:
+// - timer_lateness_p50_ms, _p99_ms: From a timer's due time until the event loop runs it.
+// - steal_percent: The share of the time of the process's CPUs that the hypervisor withheld.
+// - client_to_node_move_p50_ms, _p99_ms: From a bot's send until this node has the move, for a
+//   sixteenth of the moves. The gateway and the leader hold moves until shortly before the step.
+// - client_to_node_action_p50_ms, _p99_ms: The same for every action.
+// - gateway_to_client_p50_ms, _p99_ms: From this gateway's send of a frame until its arrival, for a
+//   sixteenth of the sampled bots' frames.
 #include "tools/harness/process_timings.h"
 
 #include <fmt/core.h>

@@ -1,3 +1,8 @@
+// Targets are resolved from the leader's status at injection time, and a fault that matches nothing
+// is skipped. With several shards, `log_leader` and `coordinator_leader` select the leader of shard
+// 0, and with `target_count` those of the next shards too. A target that names a zone or an object
+// selects the shard of its owner. `additional_log_follower_count` draws from the target's shard if
+// the target is a replica.
 #include "tools/harness/target_resolver.h"
 
 #include <functional>

@@ -1,3 +1,7 @@
+// With several shares, the riders of a group have one share. In a scenario with bursts, all riders
+// and participants are in share 0. `disperse` uses the centroid of the cohort's players in the same
+// share. Share 0 also samples the leaders' status, from which the check learns whether a target was
+// the leader and when a replica had caught up.
 #include "tools/remote/bot_run.h"
 
 #include <fmt/core.h>

@@ -1,5 +1,5 @@
-// The file in which an operator lists the faults that they injected. See
-// docs/internals/rehearsal.md.
+// The file in which an operator lists the faults that they injected. docs/internals/scenarios.md
+// defines its keys.
 #pragma once
 
 #include <string_view>

@@ -1,3 +1,31 @@
+// The feeds of several shards have no common order. The gateway handles each order as follows:
+// - If the import arrives before the seal, it takes the new copy, and ignores the rest of the old
+//   shard's changes to it.
+// - If the seal arrives first, it keeps the group in view, unchanged, until the import. After 150
+//   ms it asks the destination with `LocateRequest`, and drops the group if it has arrived outside
+//   the gateway's topics. Repetitions also ask the source, which can tell that the root was deleted
+//   since.
+// - If a teleport seals the group, it gets the new position with the seal. It keeps the group as
+//   above if that cell is subscribed, and drops it otherwise.
+// - If a root is lent, it keeps the contents until the loan is back. If a feed reset or a change of
+//   shard has skipped any of its ticks, it withholds the private state until then. A client that
+//   switches to a gateway without that state gets frames and moves at once, and its private state
+//   and results then. A login waits about 3 s, and then starts without the inventory.
+// - If two coupled objects have copies from different feeds, it withholds the group's updates until
+//   they agree. A first frame waits up to 300 ms, and then omits the group. For a client's own
+//   group its frames wait, unless its shard is down; then the other copy leaves its view. Nothing
+//   waits for a member that has uncoupled from everything.
+// - If a cell is subscribed between the seal and the import, it gets the sealed roots from the
+//   source's outbox. Each feed reports which groups its shard has imported, and a sealed copy
+//   enters a view only before its import.
+// - If a snapshot lacks an object, it keeps the object until that shard has said whether it was
+//   sealed. Other shards' objects are untouched.
+// - If a feed removes an object before it has answered every cell, the gateway keeps the object
+//   unchanged, since it may be in an unanswered cell, and asks for its pose with `LocateRequest`.
+//   It drops the object only if no subscribed cell, answered or not, contains that pose. Such an
+//   object enters no view, and its group waits for it. This also applies to a city with one shard.
+// - It ignores an object of a late feed that was removed at a higher epoch. Epochs of removed
+//   objects are kept for at least 30 s, and until no feed lags.
 #include "gateway/upstream/object_locator.h"
 
 #include "protocol/codec/conversions.h"

@@ -1,3 +1,14 @@
+// The leader sends an ExistenceQuery to every shard. The answer depends on what that shard has:
+// - It answers "present" if it has the object, also in a pending message or loan, except a player
+//   character in a returned loan.
+// - It does not answer if it has the object in its outbox or has lent it, because that copy may be
+//   outdated.
+// - It answers "deleted" if the object is among the last 65,536 deletions of its leader.
+// - Otherwise it answers since when it has lacked the object.
+//
+// The object is absent once every shard has given the same time in two consecutive rounds. Every
+// shard then lacked it when the second round began, and an outbox keeps an object until its import
+// is saved.
 #include "log/districts/object_searcher.h"
 
 #include "authority/state/cut_verification.h"

@@ -1,3 +1,12 @@
+// The shard that has the target decides a TargetRequest, by the rules that apply between
+// partitions. Its OUT_OF_RANGE counts only if the actor was out of range during the whole wait;
+// otherwise the two are brought together, and the rule decides.
+//
+// A shard drops the inputs of a character that it no longer has; the gateway follows the character
+// and resends them. So that a contended character still acts, no request takes it out of its new
+// shard before its gateway has reached it there, or 1 s has passed. An action that has waited
+// across a move then precedes those that have not. Only the first action after each move has that
+// priority.
 #include "log/districts/target_resolver.h"
 
 #include <limits>

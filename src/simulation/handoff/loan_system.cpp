@@ -1,3 +1,15 @@
+// Requests are ordered by age, so the oldest one always finishes:
+// - A waiting root is lent, is pulled to another shard, or gives up a loan only for an older
+//   request.
+// - A root that is itself lent keeps none of the loans that it has received. A root keeps a loan
+//   only for a request that is older than that loan.
+// - A request that has made no progress for 1 s keeps nothing.
+// - After a restore, whatever has waited in the lender's partition runs before the next loan.
+//
+// A link needs both groups in one partition, so a link to a borrowed group is saved as
+// `pending_links` in both roots. The two groups stand still and stay locked until one has moved to
+// the other. An action or handler that waits for such a group neither moves it nor postpones its
+// departure.
 #include "simulation/handoff/loan_system.h"
 
 #include <spdlog/spdlog.h>

@@ -1,4 +1,4 @@
-// The fuzz targets and their input format. docs/internals/fuzzing.md describes them.
+// The fuzz targets and their input format. docs/internals/testing.md explains how to run them.
 #pragma once
 
 #include <google/protobuf/descriptor.h>

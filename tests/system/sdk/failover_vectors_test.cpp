@@ -1,4 +1,14 @@
-// The failover test vectors, which docs/reference/protocol.md describes.
+// The failover test vectors.
+//
+// `failover.json` has timed cases for a new client with the gateways `ws://a.invalid:1` and
+// `ws://b.invalid:1`, whose random numbers are all 0. Connections are numbered from 1 in the order
+// of their dials. A case has these keys:
+// - `inputs`: At `at_ms`, `connection` gets the `event` `connect` or `disconnect`, or a `message`
+//   in Protobuf's JSON form. With `until_ms`, the input repeats every 50 ms up to that time.
+// - `expected`: Every dial, close, `hello`, `activate`, `deactivate` and `probe` (a `ping` with
+//   `padding_byte_count`) up to `duration_ms`, as "time connection output".
+// - `expected_with_browser_delays`: Replaces `expected` for a client with the TypeScript client's
+//   delays.
 #include <gmock/gmock.h>
 #include <google/protobuf/util/json_util.h>
 

@@ -1,4 +1,8 @@
-// The test vectors of displayed poses and corrections, which docs/reference/protocol.md describes.
+// The test vectors of displayed poses and corrections.
+//
+// `interpolation.json` has saved states and the expected displayed poses, in metres and m/s, for 20
+// Hz and the default intervals. `correction.json` has reports and saved poses of a character that
+// starts at the origin with tick 1.
 #include <gtest/gtest.h>
 
 #include <fstream>

@@ -1,4 +1,11 @@
-// The protocol's test vectors, which docs/reference/protocol.md describes.
+// The protocol's test vectors.
+//
+// Each file in vectors/ is a list of steps for one new client. A step has these keys:
+// - `is_new_client`: Start over with a new client.
+// - `new_action_count`: First send this many actions.
+// - `message`: One WebSocket message of the gateway, in hexadecimal.
+// - `expected`: Some of: `view` (ascending ids, in view units), `inventory`, `balance`,
+//   `world_name`, `end_reason`, and this step's `results`, `events` and `has_event_gap`.
 #include <gtest/gtest.h>
 
 #include <boost/algorithm/hex.hpp>

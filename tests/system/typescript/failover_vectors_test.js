@@ -1,4 +1,4 @@
-// The failover test vectors, which docs/reference/protocol.md describes.
+// The failover test vectors, which ../sdk/failover_vectors_test.cpp describes.
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import { test } from "node:test";

@@ -1,4 +1,4 @@
-// The test vectors of displayed poses and corrections, which docs/reference/protocol.md describes.
+// The test vectors of displayed poses and corrections; see ../sdk/motion_vectors_test.cpp.
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import { test } from "node:test";

@@ -1,4 +1,4 @@
-// The protocol's test vectors, which docs/reference/protocol.md describes.
+// The protocol's test vectors, which ../sdk/vectors_test.cpp describes.
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import { test } from "node:test";

@@ -1,3 +1,9 @@
+// Every step is checked for election safety, log matching, leader completeness, equal applied
+// entries and a sync on a majority before each commit. After its faults, a random run must converge
+// and commit in 30 s. It gets 200 ms more per entry of backlog, as long as the slowest member
+// advances every 2 s. Even seeds start with 3 voters, odd seeds with 5. Separate runs add forgotten
+// votes, replaced processes that keep running, copied disks, forced recoveries, and forgotten
+// membership changes among 2 to 7 voters.
 #include "tests/unit/raft/random_simulation.h"
 
 #include <fmt/core.h>

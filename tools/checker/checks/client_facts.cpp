@@ -1,3 +1,23 @@
+// An excuse covers only the delay, the interval and the inputs that it explains. Each cause below
+// is followed by what it excuses.
+// - A fault with `exceeds_single_failure`: The waits that depend on an object or a shard that it
+//   affects. If it starts before or in a wait's first second, the 5 s start again at its end or
+//   restart. A later one adds only its duration. P6 is waived for the affected clients in its
+//   window.
+// - A stopped shard: An action whose actor or target it has, or that is queued behind such an
+//   action. A login, or the lookup of a missing or far target, whose tombstones lead through it. A
+//   message, if it, its recipient or the recipient's loan is in that shard or on the way to it
+//   during the outage.
+// - A network profile, until `impairment_end_s`: The longest delay that its settings can give a
+//   message in each direction, plus the time that the received bytes, up to 128 KiB, take at its
+//   rate limit. Up to 16 KiB of later bytes in excess of that limit count too, since they belong to
+//   messages that were in transit. From 12 s that excuses a lost connection. A profile with a rate
+//   limit, or whose round trip can exceed 196 ms, makes steps coalesce, so P23 does not require its
+//   completeness.
+// - A requested close: The wait after it. An action that the next session resends has 5 s from that
+//   login.
+// - More than 10 actions per second: `RATE_LIMITED` after the burst of 1,024, and the wait of the
+//   actions above 200 per second.
 #include "tools/checker/checks/client_facts.h"
 
 #include <algorithm>

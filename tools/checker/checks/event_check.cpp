@@ -1,3 +1,17 @@
+// A session must receive each event at most once, with the saved content, and in the order of its
+// stream. The checker takes the versions of the character from the last that its client had before
+// the save until the first after the delivery. An event is permitted if one of them is in the
+// audience, and required if all are and it was saved during the session. An area event is also
+// permitted if its batch gives the character a pose in the area that holds during the event's
+// transaction. It is then required too, unless the character walks out of the area within 1 s. If
+// that character is borrowed, the event is in the stream that shard 0 relays. An event for
+// everybody or for one character may overtake an area or channel event from 2 s after the latter's
+// save.
+//
+// A required event is lost if a later one of its stream arrives that may not overtake it, or if the
+// session lasts 5 s more; in `check_safety`, until the drain. Only a gap flag between the save and
+// that later event excuses it. In `check_run` a fault window or a slow profile must also explain
+// the flag.
 #include "tools/checker/checks/event_check.h"
 
 #include <algorithm>

@@ -1,3 +1,12 @@
+// A round is the part of the log from the first step of one slot to the first step of a higher one.
+// At the end of each round, the checker assigns every object a tier for each sampled client. The
+// near set is the client's group and the nearest objects that had a public change in that round.
+// - An object is required 250 ms after it enters the view's range, or 1 s after the client's login
+//   or teleport. It must then be in the view: one required update.
+// - A change must arrive within the tier's interval, counted in steps of the object's partition.
+//   Each step in which a change waits requires 1/interval updates, and an expired interval is one
+//   miss. Extra updates therefore earn nothing.
+// - An update that reaches the client over 1 s late is a miss.
 #include "tools/checker/checks/view_audit.h"
 
 #include <algorithm>

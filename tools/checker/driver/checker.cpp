@@ -1,3 +1,29 @@
+// The checker has these limits:
+// - Privileged actions, messages with a payload and whatever a script runs are replayed, but not
+//   compared with any game rule. That includes the built-in actions if a script's source contains
+//   `before_action` or `after_action`. With `uses_scripted_trades` the rules do apply. An
+//   acceptance must then move exactly the item and the price of the offering action, at most once,
+//   and no other handler may change cash or items.
+// - The log lacks a node's clock reading, so an action that succeeds above the rate limit of chat,
+//   attacks or respawns is not detected.
+// - An action may have seen any state that a door had in the last 20 steps; another shard's door,
+//   in the last 40 steps plus 0.5 s. A door that changes shards may always have been unknown, as
+//   may another shard's in a run on several machines.
+// - The view audit uses the initial view contract.
+// - Headings are compared in checkpoints, not in views. Collisions with buildings are not checked.
+// - On a level, the checker tests the horizontal speed, and steps of up to 0.45 m against the
+//   triangles, with the servers' own ray cast. It does not test heights or lines of sight. If the
+//   world has a level, P9 skips each interval in which a player's step is shorter than commanded.
+//   For a hit it tests the amount and the range, but not the aim.
+// - The verdict of a rejected record is not derived again; the record must only have no effect.
+// - The client library keys its view by object id, so two instances of one object show up as a
+//   repeated tick (P7) rather than under P14.
+// - P15, P16, P21, P25 and P26 inherit a violation from anywhere in the run, not only from the time
+//   of their fault.
+// - P22 assumes the default split and merge thresholds.
+//
+// Reports add 10,000,000 times the shard to session and partition numbers. `checker_benchmark`
+// (bench/micro) prints the time and memory of each stage for synthetic evidence.
 #include "tools/checker/driver/checker.h"
 
 #include <algorithm>

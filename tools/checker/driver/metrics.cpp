@@ -1,3 +1,71 @@
+// A latency starts at the scheduled send time, and p99 is by nearest rank. An input is left out if
+// the workload closed its session before the result, or if it waits for the limit on refusals. Each
+// action type is a class; class `trade` is `accept_trade`, and `offer_trade` counts only toward
+// stalls and rejections. JSON shows an infinite latency as the largest double.
+//
+// The metrics are:
+// - move_latency_p99_ms, transaction_latency_p99_ms: Until the sender has the saved result.
+// - observer_latency_p99_ms: Until a sampled client has a state that covers the input, if the actor
+//   is in its near set in the round that saves it.
+// - stall_max_ms: The longest input latency, or gap between updates of the client's moving
+//   character. A requested close ends either.
+// - login_latency_p99_ms: Until the result of the session's first move; includes logins during
+//   setup.
+// - generator_lag_p99_ms: The sum of the next two: what the bots add to a latency.
+// - generator_send_lag_p99_ms: From an input's scheduled time until its write to the socket has
+//   returned.
+// - generator_stamp_lag_p99_ms: How long before its timestamp a sampled client's frame may have
+//   arrived; 0 if the kernel stamped it.
+// - generator_decode_lag_p99_ms: From that timestamp until the bot has decoded the frame. No
+//   latency contains it, but it delays acknowledgements and reactions.
+// - generator_cpu_cores_mean, generator_memory_peak_mib: The CPU time and resident memory of the
+//   processes that run the bots, the fault injection and its proxy.
+// - steering_step_fraction: The fraction of the saved steps of moving objects whose velocity
+//   differs from that of the previous step.
+// - clock_rate_min, clock_rate_mean, speed_ratio_max: Path length over commanded speed and wall
+//   time, in consecutive 5 s intervals of each NPC and each steering player. An interval is dropped
+//   if a door, the city's edge, a waypoint or the speed limit shortened a step.
+// - view_completeness: 1 minus missed over required updates; view_audit.cpp defines them.
+// - view_age_max_ms: From saving a change of the near set until the client has it.
+// - client_downlink_max_bytes_per_s: The highest 5 s mean of a client's message bytes.
+// - saved_state_changes_per_s: Object versions that differ in more than tick and epoch.
+// - log_bytes_per_movement_event: Serialized bytes of all records, without segment framing, per
+//   movement row.
+// - unjustified_rejection_fraction: Refusals without a cause, per issued transaction.
+// - issued_transaction_count: Unprivileged actions; a trade counts once.
+// - cross_owner_transaction_count, cross_owner_coupling_count: Those that succeeded across owners;
+//   the second counts mount and grapple.
+// - lost_acknowledged_transaction_count: Results without a saved transaction.
+// - burst_outcome_mismatch_count: Burst repetitions with another success count than expected.
+// - peak_planned_handoffs_per_s, handoffs_per_player_per_s, group_handoff_count: Roots that change
+//   node by handoff: the most in any 1 s; per online player; groups with several members.
+// - received_event_count: Game events that clients received, such as chat messages.
+// - scripted_trade_count: Successful acceptances of a scripted offer.
+// - district_crossing_count, district_crossing_p99_ms: Groups that were sealed for another shard;
+//   the time from the seal's record to the import's.
+// - writing_node_count_min: The fewest sessions that saved movement within one second.
+// - false_takeover_count: Takeovers for a disconnection or timeout of a node that no fault targets.
+// - leader_change_count: New leaders that saved a node's record, after an election or a transfer.
+// - owned_object_count_at_kill: The target's roots at the fault, or at a reclaim's deadline.
+// - object_recovery_max_ms: Until each of them has a live owner and, if moving, a new event. For a
+//   node that keeps writing, its longest silence.
+// - recovery_growth_ms: That of the second listed fault minus that of the first.
+// - replica_rebuild_s: From a replica's restart until the harness sees it as a verified, current
+//   voter.
+// - system_cpu_cores_mean, system_memory_peak_mib: CPU time and resident memory of all server
+//   processes, read by the harness.
+// - system_cpu_us_per_player_second: The CPU microseconds of all server processes per second,
+//   divided by the mean number of online players. With the prefix gateway_, replica_, simulation_
+//   or generator_ instead of system_, it covers only those processes.
+// - gateway_memory_growth_mib, system_memory_growth_mib: The peak of the gateways, or of all
+//   servers, minus their mean in baseline_window_s (default: the first 5 s).
+// - history_cpu_cores_mean, history_memory_peak_mib, backup_cpu_cores_mean, backup_memory_peak_mib:
+//   The same for the processes of operations, which the system's figures leave out.
+// - data_directory_peak_mib: The size of the largest data directory, without the archive.
+// - partition_count_ratio: Mean partitions that intersect zone, over the mean in the baseline
+//   window.
+// - peak_group_member_count, peak_zone_player_count: The largest group; the most online players,
+//   sampled each second.
 #include "tools/checker/driver/metrics.h"
 
 #include <algorithm>

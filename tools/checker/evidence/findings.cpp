@@ -1,3 +1,68 @@
+// The checks report a violation of a promise in these cases:
+// - P1: A client has a result or a state that no majority has, or gets the result of an input sent
+//   while a majority is stopped.
+// - P2: A result or a shown state is absent from the saved log or differs from it. Two replicas
+//   differ at one index and term. A session's sequence has a gap.
+// - P3: A checkpoint or the final read differs from the replay. An object exceeds its speed limit
+//   or jumps. An action succeeds against the rules, was never sent, is refused without a cause, or
+//   has effects although refused.
+// - P4: An accepted write has another session or epoch than the grant, lacks a fence, or comes from
+//   a closed session. A client shows movement of a rejected batch.
+// - P5: A grant doesn't raise the epoch, or two sessions write in one epoch.
+// - P6: A session ends or logs in without the workload's request, or changes its login epoch in a
+//   gateway switch. A client loses a connection to a healthy gateway.
+// - P7: An object's tick doesn't rise in the log or in a view. An unchanged object may repeat its
+//   tick on re-entry or after a switch. A shown version differs from the saved one. Two events of
+//   one stream arrive out of order.
+// - P8: A client waits over 5 s for a result or a login, also during setup, or an open session
+//   lacks a result after the drain.
+// - P9: A steady clock rate is below 0.099. With forced overload, only the steps that start or end
+//   on a node with an overloaded object, or within 5 s after it had one, may be slow: the rest of
+//   the interval must have 0.99.
+// - P10: An object has no live owner, or a moving object no event, for 5 s. A session ends in a run
+//   with overload.
+// - P11: A handoff names part of a group, linked objects have different owners, members move
+//   differently in one step, or a frame shows one member after a step and another before it.
+// - P12: A former owner writes. A record's grants differ from those that the replay derives. An
+//   object stays with a closed session for 5 s.
+// - P13: A transaction's net effect is not its action's. A message is in transit for 5 s. A
+//   client's inventory or balance differs from the replay at its tick or after the drain. Before
+//   the drain, an inventory above 768 KiB that is flagged as incomplete may lack items.
+// - P14: An action, a record or a message applies twice, or a session receives an event twice. An
+//   item leaves an object that doesn't hold it. An id is reused. A race has too many winners. An
+//   item's transfers contradict real time.
+// - P15: One of P2 to P14 is violated in a run with a crash, pause or partition of a node.
+// - P16: P3 or P8 is violated in a run with a node restart.
+// - P17: A client has a state or an event that the replay doesn't produce, or an event of another
+//   audience. A writer never had a grant. The log rejects an open session's record without a fault
+//   of its node or leader. A batch's time is not between its input's send and result.
+// - P18: `object_recovery_max_ms` of a fault exceeds 5 s.
+// - P19: A moving object has a gap over 250 ms within 1 s after a checkpoint's position, outside
+//   fault windows and overload.
+// - P20: The steady mean is below 1M changes per second, or the move p99 grows by 1 s from the
+//   first 5 s to the last.
+// - P21: P4, P7, P8, P11 or P12 is violated in a run that reaches 2,000 planned handoffs in 1 s.
+// - P22: A split that docs/internals/partitioning.md requires is 5 s late. So is the merge of
+//   sparse neighbours that share a node, or that a crowd has left and whose merge keeps the nodes
+//   balanced, except during a forced overload. One area is formed 4 times in 30 s without a fault.
+// - P23: Steady completeness is below 0.999, a required object is absent for 1 s, one leaves the
+//   view while in range, or one stays in it unchanged for 5 s after a change. A cross-owner action
+//   is refused without a cause. An event is lost or 5 s late.
+// - P24: A moving object has under 99% of its steps in a steady 5 s interval.
+// - P25: A node owns objects at its full notice's deadline. One of P2 to P14 is violated in a run
+//   with a reclaim.
+// - P26: P2 is violated in a run with a disk wipe and then a loss of the leader.
+//
+// With several shards, these are violations too:
+// - An import has no seal, or its group or message differs from the source's outbox (P12, P13,
+//   P14).
+// - An import of a new group grants nothing, or a repeated one grants again (P12; P5, P14).
+// - A node writes an object that its shard has sealed (P4, P12).
+// - A group or a message is released before its import (P12, P13).
+// - A group is between two shards for 5 s (P12, P13).
+// - A checkpoint's outbox, tombstones, message sequences or key directory differ from the replay
+//   (P3).
+// - While whole shards are down, a move or a moving object of another district waits 5 s (P8, P10).
 #include "tools/checker/evidence/findings.h"
 
 #include <fmt/format.h>
