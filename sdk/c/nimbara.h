@@ -57,8 +57,6 @@ enum nimbara_event_type {
   NIMBARA_EVENT_LOGGED_IN = 1,      /* name: the gateway. */
   NIMBARA_EVENT_SWITCHED = 2,       /* name: the gateway. */
   NIMBARA_EVENT_SESSION_ENDED = 3,  /* name: the reason, such as "logged_out"; text: the detail. */
-  NIMBARA_EVENT_QUEUE = 20,         /* code: the position, from 1; sequence: the queue's length. */
-  NIMBARA_EVENT_CHARACTERS = 21,    /* object: the created one; text: a CharacterList. */
   NIMBARA_EVENT_OBJECT_REMOVED = 4, /* object. */
   /* The object is new to the view, or its public state is. object; text: its PublicState. */
   NIMBARA_EVENT_OBJECT_STATE = 5,
@@ -69,9 +67,12 @@ enum nimbara_event_type {
   NIMBARA_EVENT_GAME = 9,      /* object: the actor; name; channel; text: the payload, a Value. */
   NIMBARA_EVENT_GAME_GAP = 10, /* Game events may have been lost. */
   NIMBARA_EVENT_WORLD = 11,    /* text: {definition, content}, at the login and on each change. */
-  NIMBARA_EVENT_WORLD_FIELDS = 20, /* Likewise. text: all world fields, a Value.Table. */
   /* The server has not followed nimbara_report_pose. Move the body to the update's `player`. */
-  NIMBARA_EVENT_CORRECTION = 12
+  NIMBARA_EVENT_CORRECTION = 12,
+  /* text: all world fields, a Value.Table, at the login and on each change. */
+  NIMBARA_EVENT_WORLD_FIELDS = 13,
+  NIMBARA_EVENT_QUEUE = 20,     /* code: the position, from 1; sequence: the queue's length. */
+  NIMBARA_EVENT_CHARACTERS = 21 /* object: the created one; text: a CharacterList. */
 };
 
 typedef struct nimbara_event {

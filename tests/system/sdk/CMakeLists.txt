@@ -36,3 +36,6 @@ add_test(NAME SdkTest.LoginQueue
          COMMAND node ${CMAKE_CURRENT_SOURCE_DIR}/users/queue_test.js $<TARGET_FILE:c_character_client>)
 set_tests_properties(SdkTest.LoginQueue PROPERTIES LABELS sdk TIMEOUT 900 PROCESSORS 2
                      ENVIRONMENT NIMBARA_EXECUTABLE=$<TARGET_FILE:nimbara>)
+
+add_test(NAME SdkTest.EventTypesAreDistinct COMMAND node ${CMAKE_CURRENT_SOURCE_DIR}/c_header_test.js)
+set_tests_properties(SdkTest.EventTypesAreDistinct PROPERTIES LABELS sdk)
