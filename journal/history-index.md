@@ -99,3 +99,18 @@ replica that is cut off, or has restarted without a quorum, reports an index bel
 state could then be older than earlier answers, and a command between two shards could be in neither.
 A shard now also has to reach the database's index. `KeepsStartingWhileItsReplicaIsBehindItsDatabase`
 fails without that. Its first version hung: the replica had no checkpoint, so it served nothing.
+
+## Queries of 10 million transfers
+
+Measured before release 0.2.0, on a busy 32-core AMD EPYC virtual machine. `build/release/bench/micro/history_benchmark DIRECTORY`
+writes 10M transfers (2.2 GiB, 41,000 a second), and runs 200 queries of each kind. Each figure is the
+worse of two runs.
+
+| History of | Entries, mean | In the page cache: median, maximum | Not in it: median, maximum |
+|---|---|---|---|
+| Any item | 33 to 39 | 1.1 ms, 37 ms | 4.8 ms, 73 ms |
+| An item, by its share of the transfers | 606 to 652 | 8.7 ms, 29 ms | 36 ms, 111 ms |
+| Any player | 822 to 829 | 11 ms, 38 ms | 55 ms, 135 ms |
+
+The whole command took 29 to 51 ms with a warm cache. In `scenarios/festival_operations.toml` the
+service used 0.08 cores and 93 MiB, and a backup every 30 s used 0.015 cores and 95 MiB.

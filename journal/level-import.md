@@ -62,3 +62,29 @@ Blender 3.4.1's three export formats of one textured scene give one hash.
 - gltfpack moves a mesh into an unnamed child, where it stayed solid beside its collision mesh. A collision
   mesh now also replaces a group.
 - `gltfpack -mi` wrote a quaternion of length 0.985 for a scene with a sheared instance. The importer refuses that file.
+
+## The command, and the queries
+
+These are three runs of `nimbara level FILE` each, on a busy AMD EPYC machine with 32 cores. The files
+have 2 km by 2 km of generated terrain, one node per building, and no textures.
+
+| Triangles | Nodes | File | Time | Peak memory |
+|---|---|---|---|---|
+| 498,512 | 2,501 | `.glb`, 14 MB | 0.2 to 0.3 s | 50 MiB |
+| 1,998,128 | 2,501 | `.glb`, 56 MB | 0.5 to 0.8 s | 142 MiB |
+| 1,998,128 | 2,501 | `.gltf` with a data URI, 74 MB | 1.7 to 2.4 s | 310 MiB |
+| 2,000,000 | 160,001 | `.glb`, 38 MB | 5.6 to 7.7 s | 342 MiB |
+
+With `--navmesh` on two threads, one run of the first file takes 19 s and 90 MiB, and one of the second
+22 s and 200 MiB. The bake uses half of the CPUs, and at most four.
+
+These CPU times are from three runs of `build/release/bench/micro/level_benchmark` on the same busy machine. It uses the demo level with 581,120 triangles.
+
+| Operation | CPU time |
+|---|---|
+| Baking the navmesh | 21 to 27 s |
+| Decoding the level on a node | 0.5 to 0.6 s |
+| A line of sight of 10 m | 3 to 4 µs |
+| A ray of 200 m | 10 µs |
+| A path of 250 m; of 1,000 m | 0.3 ms; 1.1 to 1.6 ms |
+| A search that exhausts the default budget | 1.3 to 3.7 ms |

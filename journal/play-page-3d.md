@@ -37,3 +37,12 @@ takes 0.3 to 0.6 s. The boxes stay, so the demo shows both kinds of geometry.
 ## Other files
 The page loaded all 44 of the Khronos asset generator's 54 samples that `nimbara level` accepts, one after another in a running city, with a
 generated image for their missing textures. An export of Blender 3.4 showed that its materials are double-sided, and that the first shader left their backs unlit.
+
+## Time to the first step
+
+These are three runs of `node bench/typescript/play_startup.js [LEVEL_FILE]` at 960 × 600 px, without a GPU. The browser and the city shared three cores of a busy Xeon machine.
+
+| World | From an empty browser profile to walking | Frames per second |
+|---|---|---|
+| The demo city with 300 bots | 2.5 to 2.6 s | 14 |
+| A level of 581,120 solid triangles | 2.5 to 2.8 s | 12 to 13 |

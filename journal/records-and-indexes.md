@@ -64,3 +64,23 @@ Every query asks every shard. Keeping a type's records in one shard would avoid 
 
 The guess was that loading the checkpoint, 3.9 s, would dominate a restart. But the checkpoint interval grows with the state, and a created record takes few bytes of the log,
 so the replica had a long log of creations to replay. It now also starts a checkpoint after 250,000 new records. A log that consists mostly of changes of records can still take longer.
+
+## One replica with up to 10 million records
+
+Records and indexes count toward the [size limit of a shard](../docs/reference/limits.md#total-size-of-the-world) as they are stored, so its 1.5 GiB hold about 14 million of the
+records below. They are text messages of 3 to 12 words, with four fields and two indexes. Each column is one run on one core of the
+[test machine](../docs/performance.md) while it was busy: `build/release/bench/micro/record_benchmark RECORD_COUNT DIRECTORY`.
+
+| One replica's | 10,000 records | 1 million | 10 million |
+|---|---|---|---|
+| Bytes per record, and per two index entries | 65, 47 | 65, 42 | 66, 44 |
+| Resident memory; its peak while a checkpoint is written or loaded, MiB | 14; 16 | 127; 262 | 1,183; 2,181 |
+| Page of 20: p50, p99, ms | 0.31, 1.6 | 0.39, 0.70 | 0.25, 0.38 |
+| Creation of 100 records: p50, ms | 1.4 | 1.2 | 1.1 |
+| Wake, change and packing of a record: p50, ms | 0.08 | 0.12 | 0.09 |
+| Checkpoint pause, ms | 0.04 | 0.22 | 0.98 |
+| Checkpoint write in the background; load from the page cache, s | 0.01; 0.01 | 0.64; 0.38 | 6.2; 3.9 |
+
+A restart also replays the log since the last checkpoint. A replica that was killed just after the creation of 10 million records answered
+a query again after 12 s, in one run on the busy machine: `node bench/typescript/record_queries.js 10000000`.
+[`scenarios/festival_records.toml`](../scenarios/festival_records.toml) is the festival with a million records, in which each purchase queries a page.

@@ -38,3 +38,17 @@ farther away. Both now use one delay. The distance counts only after 3 s, becaus
 
 Clients knew only the two gateways of `up`. Advice at a gateway's shutdown would leave them without a standby, so
 an undivided city now advises its clients of gateways on other hosts as soon as those exist.
+
+## Latency with three sites
+
+The simulator's `SitesTest` has round trips of 30 ms between sites A and B, 50 ms between B and C, and 80 ms between A and C.
+Its figures include the wait for the next step, but no CPU time and no delay of the player's own link.
+
+| Nodes and gateways | Leader | From an action to its result: mean; maximum | Longest wait at the loss |
+|---|---|---|---|
+| All at A, or all at B | There | 63 ms; 89 ms | |
+| All at C | C | 83 ms; 107 ms | |
+| At every site | B | 79 to 93 ms; 151 ms | |
+| After the loss of A | B | 84 ms; 160 ms | 0.7 s |
+| After the loss of B | A | 118 ms; 213 ms | 1.5 s |
+| After the loss of C | B | 64 ms; 115 ms | 0.2 s |

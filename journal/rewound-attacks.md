@@ -25,3 +25,16 @@ another handler. A message to oneself was rejected: after an error it returns, a
 
 The rate limit ignored a saved time that was too far ahead for the current interval. With an interval for each weapon, a pistol would have cleared the delay of a
 rocket launcher, so the bound is the longest interval of any type.
+
+## Hits and pose reports in the simulator
+
+`simulator_tests --gtest_filter='*LevelCombat*'` runs the production servers and the C++ client on a simulated network, with a round trip of
+125 to 175 ms. Eight players run, turn twice a second and jump on the demo level.
+
+| With `NIMBARA_LEVEL_SEED_COUNT=20` | One shard | Four shards |
+|---|---|---|
+| Hits on the shooter's screen that count | 26,349 of 26,353 | 27,008 of 27,009 |
+| Honest [pose reports](../docs/guides/levels.md#movement) that are refused | 34 of 120,575 | 22 of 122,023 |
+| Cheating pose reports that are adopted, in one run | 0 of 10,000 | 0 of 10,000 |
+
+The honest players use the server's capsule controller at 60 Hz. No other engine's reports have been measured.

@@ -189,6 +189,9 @@ function nimbara.on_zone_enter(zone, handler) end
 function nimbara.on_zone_leave(zone, handler) end
 
 ---Runs once for each placed or created object of a type, other than an item.
+---It runs in the step after the object first becomes live; a dormant object's runs when a handler first
+---needs it, and a character's before its first on_login. The creating handler does not wait for it, so
+---it can overwrite what that handler assigns.
 ---@param type string
 ---@param handler fun(object: Object)
 function nimbara.on_create(type, handler) end
@@ -212,14 +215,14 @@ function nimbara.on_message_return(name, handler) end
 function nimbara.on_key_claim(handler) end
 
 ---@class Hit
----@field amount integer
----@field health integer
----@field attacker? Object
+---@field amount integer In before_damage the damage to deal, and afterwards the health lost.
+---@field health integer In before_damage the health before the hit, and afterwards the health left.
+---@field attacker? Object Reading a distant attacker delays the hit, which counts toward max_rewind_ms.
 ---@field target Object
 ---@field weapon? Object Only an attack has this field and the later ones.
 ---@field weapon_type? string
 ---@field is_aimed? boolean
----@field position? Position The point of impact on the rewound body.
+---@field position? Position The point of impact on the rewound body, or the feet without an aim.
 
 ---Runs when an attack hits. The handler may return another amount, or refuse.
 ---@param handler fun(target: Object, hit: Hit): number?
@@ -238,6 +241,9 @@ function nimbara.on_incapacitation(handler) end
 function nimbara.on_movement_violation(handler) end
 
 ---Edits the saved fields of an object whose version is below `version`. Each version needs one.
+---`fields` has the fields and defaults that the type had in that version, so a dormant object ends like
+---one that stayed live. A field that is new in `version` is nil. Values for names that the type never
+---had stay hidden, up to 16 and 8 KiB, until an edit declares them or the next migration drops them.
 ---@param type string
 ---@param version integer
 ---@param migrate fun(fields: table<string, any>)
@@ -245,6 +251,9 @@ function nimbara.define_migration(type, version, migrate) end
 
 ---Returns a deep, writable copy of a table that could be saved. A handler must not change a table
 ---after it has assigned that table to a field, so assign a copy to keep changing the original.
+---The same holds for the `fields` option of create_object and mint_item, and for a table that was read
+---from an object that the handler has since sent, merged or deleted. transfer_item may merge its item,
+---so read the field again from the stack that it returns.
 ---@generic T: table
 ---@param source T
 ---@return T
@@ -253,10 +262,13 @@ function nimbara.copy_table(source) end
 -- Everything below works only inside a handler.
 
 ---Ends the handler and undoes its changes. The player gets RESULT_REFUSED with `reason`.
+---An object that the handler only read may have changed by the time that the refusal is saved.
 ---@param reason? Value
 function nimbara.refuse(reason) end
 
 ---Returns the seconds since 1970.
+---The rerun after a query must repeat that query, so the calls before it return the same times again,
+---unless those are over 2 s old.
 ---@return number
 function nimbara.get_time() end
 
@@ -274,12 +286,16 @@ function nimbara.set_world_field(name, value) end
 ---@return Object
 function nimbara.get_object(id) end
 
----Finds the object with a unique key. A character has the key "account:NAME".
+---Finds the object with a unique key. A user's first character has the key "account:NAME", and number N
+---has that key followed by U+001F and N.
 ---@param key string
 ---@return Object?
 function nimbara.find_by_key(key) end
 
 ---Returns a page of an index, with live and dormant objects. docs/guides/records.md has the guarantees.
+---A page also ends once its objects have 256 KiB, and counts as 25,000 instructions. A queried text has
+---at most 128 bytes. False sorts before true, and objects by id, with nil first. A malformed cursor
+---refuses the handler with RESULT_MALFORMED.
 ---@param type string
 ---@param index string
 ---@param options? QueryOptions
@@ -288,12 +304,14 @@ function nimbara.find_by_key(key) end
 function nimbara.query_index(type, index, options) end
 
 ---Returns a page of the online characters, by id.
+---A membership that a handler gives a borrowed character counts once the loan has returned.
 ---@param options? OnlinePlayerOptions
 ---@return QueryEntry[] entries
 ---@return string? cursor Nil after the last page.
 function nimbara.list_online_players(options) end
 
 ---Returns the latest changes of the object's balance, newest first. Its type needs a recent_transfer_count.
+---The result lacks the transfers of the running handler.
 ---@param object Object
 ---@return Transfer[]
 function nimbara.list_recent_transfers(object) end
@@ -305,6 +323,10 @@ function nimbara.list_recent_transfers(object) end
 function nimbara.claim_key(object, key) end
 
 ---Returns the visible objects within `radius`, nearest first and without `origin`.
+---Objects of other nodes are as of their last saved step; read `object` for an exact decision. The
+---first call in an area waits for two round trips to each district within 256 m, and every call waits
+---while one of them is silent. The other handlers of the caller's object, apart from actions, wait with
+---it.
 ---@param origin Object|Position
 ---@param radius number In metres, at most 128.
 ---@param filter? NearbyFilter
@@ -347,6 +369,8 @@ function nimbara.set_route(npc, speed, waypoints) end
 
 ---Returns the first point of the level, of a building or of the floor between two positions.
 ---Objects, doors included, don't stop the ray. An object's position is at its feet.
+---Each query of the level counts as 200 instructions, plus 20 for each polygon or shape that it
+---examines. A second position without `instance` is in the instance of the first.
 ---@param start Object|Position
 ---@param target Object|Position At most 2,000 m away, in the same instance.
 ---@return RayHit?
@@ -365,8 +389,8 @@ function nimbara.get_ground_height(position) end
 ---| "start_not_walkable"
 ---| "destination_not_walkable"
 ---| "unreachable"
----| "search_limit_exceeded"
----| "too_long"
+---| "search_limit_exceeded" # A path may exist; raise max_node_count.
+---| "too_long" # The path exceeds 4,000 m or 512 waypoints.
 
 ---Returns the waypoints of a path on the level's navmesh, or nil and the cause. Both positions must be
 ---within 1 m of a walkable surface on each axis.
@@ -489,6 +513,7 @@ function nimbara.ban_user(character, reason, duration_s) end
 function nimbara.unban_user(character, reason) end
 
 ---Delivers a message exactly once, also to an offline or distant target, which stays where it is.
+---It refuses with RESULT_LIMIT_EXCEEDED while too many messages are pending.
 ---@param sender Object
 ---@param target Object
 ---@param name string
@@ -510,6 +535,10 @@ function nimbara.send_channel_message(sender, channel, name, contents) end
 function nimbara.emit_event(name, payload, audience) end
 
 ---Saves a timer in `object`, replacing one with the same name and key.
+---A "wall" timer fires when the wall clock reaches its time or when its delay has elapsed on the
+---monotonic clock, whichever is first, so a clock that is set back does not delay it. The monotonic
+---delay restarts after a failover or dormancy. A failed repeating timer skips the repetitions before
+---its retry.
 ---@param object Object
 ---@param name string Of its on_timer handler.
 ---@param delay number

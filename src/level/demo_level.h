@@ -1,4 +1,9 @@
-// A generated level for demonstrations, tests and benchmarks. docs/guides/levels.md has its layout.
+// A generated level for demonstrations, tests and benchmarks. In each block, in metres:
+// - The hill's top is at [60, 196].
+// - The bridge leads from [128, 80] to [128, 176], and its deck is 5.5 m high.
+// - The car park covers [168, 40, 216, 78], with decks at 3.5, 7 and 10.5 m. Its ramps start at
+//   [176, 75].
+// - 18 houses fill the south-west and the north-east quarter.
 #pragma once
 
 #include <string>

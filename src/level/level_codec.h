@@ -1,5 +1,11 @@
-// The stored forms of a level's collision triangles and navmesh; docs/guides/levels.md has their
-// bytes.
+// The stored forms of a level's collision triangles and navmesh.
+//
+// Both start with asset_format_version, which one Zstandard frame follows. Integers have 4 bytes
+// and are little-endian. The frame contains:
+// - Triangles: for each vertex of each triangle, its x, y and z in quanta, minus those of the
+//   previous vertex.
+// - Navmesh: the origin's x, y and z, the polygon count, and the highest polygon count of a tile;
+//   then each tile's length and its bytes in version 7 of Detour's format.
 #pragma once
 
 #include "level/navmesh.h"

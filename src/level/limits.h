@@ -1,4 +1,4 @@
-// The limits of a level. docs/guides/levels.md lists them.
+// The limits of a level. docs/guides/levels.md lists those that a large level can reach.
 #pragma once
 
 #include <fmt/core.h>
@@ -23,9 +23,12 @@ inline constexpr std::size_t max_sparse_element_count = 16'000'000;  // In all a
 inline constexpr double max_coordinate_m = 500'000;
 
 inline constexpr std::size_t max_navmesh_side_m = 16'000;  // Floats resolve 1 mm up to this.
-inline constexpr std::size_t max_tile_count = 8'192;
+inline constexpr std::size_t max_tile_count = 8'192;       // A tile is 64 m by 64 m.
+// Counts the pairs of a tile and a triangle whose bounding box overlaps it.
 inline constexpr std::size_t max_tile_overlap_count = 16'000'000;
-// These three follow from the widths of Recast's and Detour's fields.
+// These three follow from the widths of Recast's and Detour's fields. So do the limits of 63
+// walkable surfaces above one point, and of 2^22 polygons for all tiles, whose count is rounded up
+// to a power of two.
 inline constexpr std::size_t max_tile_height_m = 800;
 inline constexpr std::size_t max_tile_cell_count = 16'000'000;
 inline constexpr std::size_t max_tile_polygon_count = 32'767;

@@ -1,3 +1,13 @@
+// A level has three assets: the packed model for clients, and the collision triangles and the
+// navmesh for servers. The definition lists the SHA-256 hash of each asset and of each of its
+// chunks. Every transfer below is limited to 16 MiB/s.
+//
+// 1. `apply` stores the chunks that shard 0 lacks. A shard refuses a definition unless it has every
+//    chunk, and an accepted one drops the chunks that it does not name.
+// 2. Each other shard's ChunkCopier copies the chunks into its own log, and then the definition.
+// 3. Nodes and gateways load their assets here. A node keeps its former levels and scripts until
+//    then, and a new one gets no partition, so a failover loads nothing. A new gateway refuses
+//    inspections in an instance until it has the triangles.
 #include "level_client/level_loader.h"
 
 #include <spdlog/spdlog.h>

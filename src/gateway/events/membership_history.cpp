@@ -1,3 +1,13 @@
+// A gateway sees a character's memberships once per frame, so it can't always order an event
+// against a change in the same frame, loan, stall or switch:
+// - After a removal from the event's channel, the client gets the gap flag.
+// - After both a join and the matching removal in any channel, it gets the flag, unless it gets the
+//   event as a member.
+// - After a join, it gets the event if the world clocks put it after the join, and otherwise the
+//   flag. Another shard's event from over 1 s before the join is observed always becomes the flag.
+//
+// A switch within 15 s after a removal raises the flag if any channel of which the character is no
+// member has an event during the switch.
 #include "gateway/events/membership_history.h"
 
 #include <algorithm>

@@ -1,3 +1,14 @@
+// Every replica keeps the last 20 s of its online characters' positions. The gateway fetches this
+// trail for an area event from before a switch, or if the character has since entered or left the
+// area by a teleport or over 0.2 s, has teleported twice within a frame, or has moved during a
+// stall of its feed. It also does so if a snapshot or another shard's feed has changed its copy,
+// which may then have skipped a state. The shard's later events wait meanwhile.
+//
+// The client gets the gap flag instead of the event if the trail is lost: the leader has restarted,
+// the character's former shard is silent for 3 s, or the shard has dropped its trails because its
+// wall clock and the world clock moved apart. After an outage the world clocks of two shards can
+// disagree. The client then gets the flag if the character's shard is behind, or if the character
+// entered or left the area within the difference.
 #include "gateway/events/position_history.h"
 
 #include <algorithm>

@@ -1,3 +1,11 @@
+// Shard 0 saves a slot for each admitted character, and then gives the gateway its ticket, a number
+// that only rises. The character's owner accepts the login of an offline character only with a
+// ticket above the last one that the character has saved. So a slot is certainly free once its
+// character has been offline at that ticket. Each shard reports its logouts, and the allocator also
+// asks about every slot periodically and has an unused ticket revoked. No timeout frees a slot.
+//
+// The slots of concurrent logins share one record. A login needs no slot if the world has no
+// max_player_count, allows one online character, and the user has only one.
 #include "log/directory/slot_allocator.h"
 
 #include "log/directory/account_characters.h"

@@ -1,3 +1,12 @@
+// A node sends its unsaved transactions and then the query to its leader, which asks every shard's
+// leader. A leader reads only after it has applied a record that it proposed after the query's
+// arrival, if necessary an empty ReadBarrier. So a deposed leader answers nothing.
+//
+// An object's current state is in exactly one store, pending loan or outbox; a lent root has no
+// index entry. The shards are read at different times, so each also reports the matching objects
+// that it has sent away, until their release and for at least 1 s. The merge uses such a copy
+// unless its destination had imported it when it was read. If a destination was read before the
+// import of a copy that is no longer reported, all shards are read again.
 #include "log/queries/query_service.h"
 
 #include "core/planted_bugs.h"

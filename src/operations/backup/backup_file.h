@@ -1,4 +1,13 @@
-// One backup file: compressed blocks with chained checksums, then a manifest.
+// One backup file: compressed blocks with chained checksums, then a manifest. Integers are
+// little-endian, and protocol/backup.proto defines both messages.
+//
+// - 8 bytes: "NIMBBACK".
+// - For each block: its length N in 4 bytes; the CRC-32C of all blocks' data up to this one in 4
+//   bytes; N bytes with a Zstandard frame of a BackupBlock.
+// - M bytes: a storage envelope with the magic "NIMBMANI" around a BackupManifest.
+// - 4 bytes: M.
+//
+// The files of a continuous backup are NUMBER.backup, and each full one can be restored by itself.
 #pragma once
 
 #include <functional>

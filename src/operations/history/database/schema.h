@@ -1,4 +1,30 @@
-// The tables of the history database. docs/operations/history.md describes them.
+// The tables of the history database, which docs/operations/history.md introduces. PRAGMA
+// user_version is the schema version. Times are microseconds since 1970, and positions are in
+// metres.
+//
+// - entries: sequence; shard, log_id, log_index, ordinal, transaction_index (in its record);
+//   time_us (indexed); is_transfer, name; instance, x, y, z; actor, action; arguments, payload,
+//   audience (JSON); item, item_name, item_type; source, source_root, destination,
+//   destination_root; balance, quantity, message; stack_offset (the units that the destination
+//   stack had); contents (JSON arrays of id, name, type, quantity and balance). Entries before
+//   version 4 have depositors, fields_digest and content_digests instead of item_type, contents and
+//   transaction_index.
+// - participants: object, sequence, time_us. A transfer of a container with over 128 contents has
+//   one row for object 0 instead of theirs.
+// - keys: object, key, time_us.
+// - movement: start_us, instance, cell_x, cell_y (128 m), and tracks, a MovementWindow.
+// - gaps: shard, first_index, last_index, start_us, end_us.
+// - stash_totals: stash, is_cash, item_name, player; stored_count, taken_count, returned_count;
+//   first_deposit_sequence, last_sequence. Of the entries before version 4, they count no contents
+//   of bags, and no stash that had received only cash.
+// - stash_withdrawals: stash, sequence, time_us.
+// - erased_characters: object, is_purged.
+//
+// The other tables have the service's cursors and counters.
+//
+// Another history of the same logs may number entries differently after a gap, or if it merges
+// several shards. So the sequences jump to the wall clock's microseconds at each gap and, with
+// several shards, at each start. A reader's cursor of a lost history then skips nothing.
 #pragma once
 
 #include "operations/history/database/sqlite.h"
