@@ -3,17 +3,7 @@ import assert from "node:assert/strict";
 import fs from "node:fs";
 import path from "node:path";
 import { test } from "node:test";
-import { fileURLToPath } from "node:url";
-
-const SKIPPED_DIRECTORY = /^(\..*|build|node_modules|run)$/;
-
-function listPages(directory) {
-  return fs.readdirSync(directory, { withFileTypes: true }).flatMap((entry) => {
-    const entryPath = path.join(directory, entry.name);
-    if (entry.isDirectory()) return SKIPPED_DIRECTORY.test(entry.name) ? [] : listPages(entryPath);
-    return entry.name.endsWith(".md") ? [entryPath] : [];
-  });
-}
+import { ROOT, listPages } from "./pages.js";
 
 const readProse = (page) => fs.readFileSync(page, "utf8").replace(/```[^]*?```/g, "");
 
@@ -28,7 +18,7 @@ function isResolvable(page, link) {
   return fs.existsSync(target) && (!anchor || listAnchors(target).includes(anchor));
 }
 
-const pages = listPages(fileURLToPath(new URL("../../..", import.meta.url)));
+const pages = listPages(ROOT);
 
 await test("relative links and their anchors resolve", () => {
   const links = pages.flatMap((page) =>
