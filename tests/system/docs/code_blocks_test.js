@@ -30,7 +30,7 @@ await test("every block of world files is valid", async () => {
   const world = await createStarterWorld({});
   const settings = fs.readFileSync(`${world.directory}/world.toml`, "utf8");
   fs.mkdirSync(`${world.directory}/map`);
-  for (const name of ["city", "apartment"]) fs.copyFileSync(`${ROOT}/tests/system/play/terrace.glb`, `${world.directory}/map/${name}.glb`);
+  for (const name of ["city", "casino"]) fs.copyFileSync(`${ROOT}/tests/system/play/terrace.glb`, `${world.directory}/map/${name}.glb`);
   // blender.md has a whole world.toml, which tests/system/play/level_test.js runs.
   for (const [page, block] of findBlocks("toml", (text) => !isClusterConfiguration(text) && !text.includes("bounds_m"))) {
     world.writeFiles({ "world.toml": `${settings}\n${block}` });
