@@ -28,7 +28,7 @@ async function createStarterWorld(files) {
 
 await test("every block of world files is valid", async () => {
   const world = await createStarterWorld({});
-  const settings = fs.readFileSync(`${world.directory}/world.toml`, "utf8");
+  const settings = fs.readFileSync(`${world.directory}/world.toml`, "utf8").replace(/^\[players\]\n(.+\n)*/m, "");
   fs.mkdirSync(`${world.directory}/map`);
   for (const name of ["city", "casino"]) fs.copyFileSync(`${ROOT}/tests/system/play/terrace.glb`, `${world.directory}/map/${name}.glb`);
   // blender.md has a whole world.toml, which tests/system/play/level_test.js runs.
