@@ -1,6 +1,6 @@
-// Loads the TOML, Lua, JSON and TypeScript blocks of the users' pages with the programs that they are for.
+// Loads the TOML, Lua, JSON, SQL and TypeScript blocks of the users' pages with the programs that they are for.
 import assert from "node:assert/strict";
-import { spawnSync } from "node:child_process";
+import { execFileSync, spawnSync } from "node:child_process";
 import fs from "node:fs";
 import path from "node:path";
 import { test } from "node:test";
@@ -38,7 +38,7 @@ await test("every block of world files is valid", async () => {
   }
 });
 
-await test("the console accepts every block of cluster.toml", async () => {
+await test("the console accepts every block of cluster.toml, and its history every query", async () => {
   const world = await createStarterWorld({ "credentials/staff-log.secret": "0123456789abcdef".repeat(4) });
   // The city has no replica, so the console has no entry to post.
   fs.appendFileSync(`${world.directory}/cluster.toml`, findBlocks("toml", isClusterConfiguration).map(([, block]) => `\n${block}`).join(""));
@@ -47,6 +47,9 @@ await test("the console accepts every block of cluster.toml", async () => {
   await waitUntil("the console serves or exits", () => !world.isRunning("console") || fs.existsSync(`${world.directory}/console/local.json`));
   assert.ok(world.isRunning("console"), world.readLog("console"));
   await world.stopAllProcesses();
+  for (const [, query] of findBlocks("sql")) {
+    execFileSync("python3", ["-c", "import sqlite3, sys; sqlite3.connect(sys.argv[1]).execute(sys.argv[2])", `${world.directory}/history/history.sqlite`, query]);
+  }
 });
 
 await test("every script loads, and calls only declared functions", async () => {

@@ -1,6 +1,6 @@
 // Runs the section "As separate processes" of docs/operations/deployment.md in one shell.
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import fs from "node:fs";
 import path from "node:path";
@@ -9,6 +9,13 @@ import { Client } from "@nimbara/client";
 import { waitUntil } from "../../audit/support.js";
 import { EXECUTABLE, ProcessGroup, requireCommand } from "../support/process_group.js";
 import { ROOT, listCodeBlocks } from "./pages.js";
+
+// Uses the module of docs/guides/users.md, which reads the secret from its working directory.
+function signToken(credentialsDirectory) {
+  const [source] = listCodeBlocks(fs.readFileSync(`${ROOT}/docs/guides/users.md`, "utf8"), "js");
+  return execFileSync(process.execPath, ["--input-type=module", "--eval", `${source}process.stdout.write(signPlayerToken("ada"));`],
+    { cwd: credentialsDirectory, encoding: "utf8" });
+}
 
 await test("the roles start by hand, survive a killed node, and stop", async () => {
   const { directory } = new ProcessGroup();
@@ -29,7 +36,7 @@ await test("the roles start by hand, survive a killed node, and stop", async () 
     await waitUntil("the commands have ended", () => shell.exitCode !== null || /jobs:.*\n/.test(output));
     assert.match(output, /is in effect everywhere[^]*leader[^]*jobs:/);
 
-    const token = await requireCommand("token", `${directory}/staging`, "--account", "ada");
+    const token = signToken(`${directory}/staging/credentials/administrator`);
     const client = await Client.connect({ gateways: [7201, 7202].map((port) => `ws://${host}:${port}`), token });
     const firstNodeId = Number(output.match(/jobs: (.*)/)[1].split(" ")[3]);
     process.kill(firstNodeId, "SIGKILL");
