@@ -25,7 +25,7 @@ namespace {
 
 constexpr double millimeters_per_meter = 1'000;
 
-// Of fixed size, so that recording an error can't throw.
+// The buffer has a fixed size, so that recording an error can't throw.
 thread_local std::array<char, 512> last_error{};
 
 // Returns 0 or null if `function` throws.

@@ -48,7 +48,7 @@ class UpdateCollector final : public ClientObserver {
   const Client* client_ = nullptr;
   bool is_view_stale_ = false;
   std::vector<nimbara_event> events_;
-  std::deque<std::string> strings_;  // Of events_.
+  std::deque<std::string> strings_;  // The storage of events_.
   std::vector<nimbara_object> objects_;
   std::vector<nimbara_velocity> velocities_;
   ItemFormatter inventory_formatter_;

@@ -434,7 +434,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
   bool is_inventory_reset_pending_ = false;  // From a welcome until the next private_change.
   double clock_rate_ = 1;
   Slot slot_{};
-  std::vector<ShardPosition> positions_;  // Of the latest frame.
+  std::vector<ShardPosition> positions_;  // The positions of the latest frame.
 
   std::optional<Posture> posture_;
   sdk::Interpolator interpolator_;
@@ -443,7 +443,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
   sdk::InputPacer action_pacer_{/*max_interval=*/750ms};
   bool has_unsent_move_ = false;
   std::uint64_t move_sequence_ = 0;
-  std::uint64_t jump_sequence_ = 0;  // Of the latest move that has requested a jump.
+  std::uint64_t jump_sequence_ = 0;  // The sequence of the latest move that has requested a jump.
   // A serialized Move, or empty. A Protobuf object would keep heap blocks until the next move,
   // which would free them with a cache miss each.
   boost::container::small_vector<std::uint8_t, 64> latest_move_;

@@ -116,7 +116,8 @@ class Client final : public Process {
   // Interpolates or extrapolates an object to the present; empty unless it is in view. The first
   // call for an object returns its saved pose.
   [[nodiscard]] std::optional<DisplayedPose> get_displayed_pose(ObjectId id) const;
-  // Of a character in view, from when it was last in the near set. Otherwise all fields are 0.
+  // Returns the posture of a character in view, from when it was last in the near set. Otherwise
+  // all fields are 0.
   [[nodiscard]] proto::Posture get_posture(ObjectId id) const;
   [[nodiscard]] const PrivateState& get_private_state() const;
   [[nodiscard]] const Inspection& get_inspection() const;

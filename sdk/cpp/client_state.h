@@ -40,8 +40,8 @@ struct ObjectUpdate : ObjectState {
   // of the last update before a gateway switch; the tick of any other update is higher.
   bool is_entry = false;
   bool has_new_details = false;  // Also true for an entry.
-  std::uint32_t view_index = 0;  // Of the object in Client::get_view, after this frame.
-  Tick previous_tick{};          // Of the object before this update; 0 for an entry.
+  std::uint32_t view_index = 0;  // The index of the object in Client::get_view, after this frame.
+  Tick previous_tick{};          // The tick of the object before this update; 0 for an entry.
 };
 
 // Where to draw an object.
@@ -82,7 +82,7 @@ struct HeldItem {
 };
 
 struct PrivateState {
-  Tick tick{};  // Of the own character.
+  Tick tick{};  // The tick of the own character.
   Pose pose;    // Exact, at `tick`.
   std::uint64_t last_move_sequence = 0;
   std::uint64_t last_action_sequence = 0;
@@ -146,7 +146,7 @@ struct ConnectionEvent {
     session_ended,
   };
   Type type = Type::logged_in;
-  std::string address;  // Of the gateway; may be empty for session_ended.
+  std::string address;  // The address of the gateway; may be empty for session_ended.
   SessionEndReason end_reason = SessionEndReason::none;
   std::string detail;
 };

@@ -25,7 +25,7 @@ class GatewayConnection {
   // True once the gateway has answered the hello.
   [[nodiscard]] bool is_authenticated() const { return received_byte_count_ > 0; }
   [[nodiscard]] Instant get_dial_time() const { return dial_time_; }
-  // Of the latest message, or of the dial.
+  // Returns the time of the latest message, or of the dial.
   [[nodiscard]] Instant get_receive_time() const { return receive_time_; }
   // When the gateway last had an answer from the log, as far as the client knows.
   [[nodiscard]] Instant get_progress_time() const { return receive_time_ - log_silence_; }
@@ -35,7 +35,7 @@ class GatewayConnection {
   [[nodiscard]] bool is_slow() const { return is_slow_; }
   [[nodiscard]] Duration get_min_delay() const { return min_delay_; }
   [[nodiscard]] Duration get_max_delay() const { return max_delay_; }
-  // Of a standby's latest answer.
+  // Returns the round trip of a standby's latest answer.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
   // The size of the largest recent message.
   [[nodiscard]] std::size_t get_peak_byte_count() const { return peak_byte_count_; }
@@ -79,8 +79,8 @@ class GatewayConnection {
   Instant send_time_;
   Instant receive_time_;
   Instant dial_time_ = send_time_;
-  Instant unacknowledged_time_;       // Of the first message that is not acknowledged.
-  std::optional<Instant> ping_time_;  // Of the first ping since the latest heartbeat.
+  Instant unacknowledged_time_;       // The time of the first message that is not acknowledged.
+  std::optional<Instant> ping_time_;  // The time of the first ping since the latest heartbeat.
   Duration round_trip_{};
   Duration log_silence_{};
   Duration min_delay_{};

@@ -104,7 +104,7 @@ class GatewayPair {
   bool is_closed_ = false;
   bool accepts_redirect_ = true;
   bool is_redirected_ = false;              // The active gateway closes the connection next.
-  Instant candidate_time_;                  // Of the next search for a better standby.
+  Instant candidate_time_;                  // The time of the next search for a better standby.
   std::optional<Instant> next_trial_time_;  // Set during a stall.
   std::optional<Instant> trial_end_time_;   // Set if the latest candidate is a trial candidate.
   SwitchCause switch_cause_ = SwitchCause::thread;  // Of the next welcome.
@@ -113,7 +113,7 @@ class GatewayPair {
   std::uint32_t login_id_ = static_cast<std::uint32_t>(environment_.draw_random_number());
   std::optional<proto::SessionProof> proof_;
   ResumePoint resume_point_;
-  std::uint32_t shard_ = 0;  // Of the character, according to the active gateway.
+  std::uint32_t shard_ = 0;  // The shard of the character, according to the active gateway.
   std::uint64_t received_byte_count_ = 0;
   TokenSource tokens_{options_};
   std::unique_ptr<proto::QueueStatus> queue_status_;  // The latest one.

@@ -8,7 +8,8 @@ namespace {
 
 constexpr Duration active_ping_interval = 500ms;
 constexpr Duration standby_ping_interval = 2s;
-constexpr Duration comparison_interval = 300ms;  // Of a standby's pings beside a slow gateway.
+// The interval of a standby's pings beside a slow gateway.
+constexpr Duration comparison_interval = 300ms;
 // For an established connection with no better alternative.
 constexpr Duration abandon_timeout = 15s;
 // Longer than an election. The spread and the growing interval limit the dials in a log outage.

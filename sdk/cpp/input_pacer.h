@@ -44,7 +44,7 @@ class InputPacer {
   std::uint64_t sent_sequence_ = 0;
   std::uint64_t confirmed_sequence_ = 0;
   Instant send_time_;
-  std::uint64_t sample_sequence_ = 0;  // Of the one input that is timed; 0 if none is.
+  std::uint64_t sample_sequence_ = 0;  // The sequence of the one input that is timed; 0 if none is.
   Instant sample_time_;
   Duration last_delay_{};
 };

@@ -12,7 +12,7 @@
 namespace nimbara::sdk {
 
 struct UpdateTiming {
-  Slot slot{};  // Of the frame. Ticks measure no time, because actions take ticks too.
+  Slot slot{};  // The slot of the frame. Ticks measure no time, because actions take ticks too.
   double step_duration_s = 0;
   double mid_interval_ticks = 1;
   double far_interval_ticks = 1;

@@ -28,7 +28,7 @@ class RedundantConnection {
   Environment& environment_;
   ConnectionId id_{};  // 0 while closed.
   std::string hello_;
-  std::optional<std::uint64_t> byte_offset_;  // Of the next message.
+  std::optional<std::uint64_t> byte_offset_;  // The offset of the next message.
 };
 
 }  // namespace nimbara::sdk

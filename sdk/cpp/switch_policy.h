@@ -77,7 +77,7 @@ class SwitchPolicy {
   StandbyState standby_;
   std::size_t welcome_byte_count_ = 0;
   Instant move_time_;
-  Instant rebalancing_time_;  // Of the next decision.
+  Instant rebalancing_time_;  // The time of the next decision.
   Instant departure_time_;    // No departure is planned earlier.
   Duration departure_interval_{};
   Duration longest_gap_{};  // Between recent messages of the active connection.

@@ -43,8 +43,8 @@ class ViewDecoder {
   bool decodes_only_own_group_;
   std::vector<ViewRecord> own_group_;
   ViewTable table_;
-  HashMap<ObjectId, Posture> postures_;  // Of objects in view.
-  std::size_t packed_row_count_ = 0;     // Of the frame that is being decoded.
+  HashMap<ObjectId, Posture> postures_;  // The postures of objects in view.
+  std::size_t packed_row_count_ = 0;     // Counts the rows of the frame that is being decoded.
 };
 
 }  // namespace nimbara::sdk

@@ -80,7 +80,7 @@ class ViewTable {
     std::uint32_t object_index = no_index;
   };
   struct ObjectStatus {
-    ElementAddress address{no_index};  // Of its base, if it has one.
+    ElementAddress address{no_index};  // The address of its base, if it has one.
     bool has_far_tier = false;
     bool is_leaving = false;  // At the end of the frame.
   };

@@ -25,9 +25,10 @@ class WorldWatcher {
   std::filesystem::path directory_;
   WorldUpdater updater_;
   world::LevelBuilder levels_ = make_level_builder(directory_);
-  std::string seen_fingerprint_;               // At the previous poll.
-  std::string handled_fingerprint_;            // Applied or refused.
-  std::optional<world::EditBarrier> barrier_;  // Of a saved edit that is not in effect yet.
+  std::string seen_fingerprint_;     // At the previous poll.
+  std::string handled_fingerprint_;  // Applied or refused.
+  // The barrier of a saved edit that is not in effect yet.
+  std::optional<world::EditBarrier> barrier_;
   std::set<std::string> warned_paths_;
   std::string last_unavailability_;
   std::map<std::filesystem::path, std::uintmax_t> log_offsets_;

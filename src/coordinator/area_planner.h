@@ -7,7 +7,7 @@
 
 namespace nimbara::coordinator {
 
-// Of two gateways, each must be ready to mirror the whole district.
+// With two gateways, each must be ready to mirror the whole district.
 inline constexpr std::size_t min_area_count = 3;
 
 using TileSessionCounts = std::map<std::uint32_t, double>;

@@ -51,7 +51,8 @@ class Census {
   Rectangle district_area_;
   std::vector<AreaCensus> areas_;
   HashMap<PartitionId, std::size_t> area_indexes_;
-  HashMap<ObjectId, Vector3> anchor_positions_;  // Of the members of the groups seen so far.
+  // The anchors of the members of the groups seen so far.
+  HashMap<ObjectId, Vector3> anchor_positions_;
   std::vector<ObjectId> unread_players_;
   ElementSample sample_;
   std::size_t next_sample_index_ = 0;

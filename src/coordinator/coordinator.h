@@ -83,7 +83,7 @@ class Coordinator {
   Instant next_census_time_;
   Instant retry_time_;
   std::optional<Instant> last_join_time_;
-  Instant first_join_time_;  // Of the joins that followed each other within join_delay.
+  Instant first_join_time_;  // The start of the joins that followed each other within join_delay.
 };
 
 }  // namespace nimbara::coordinator

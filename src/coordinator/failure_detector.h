@@ -30,7 +30,7 @@ struct SessionHealth {
   Instant last_heartbeat_time;                          // Or that of the latest activity.
   Instant last_poll_time;  // The node's stepping thread was last known to be between calls.
   Instant last_progress_time;
-  Instant receive_start_time;  // Of the activities for which its link is at fault.
+  Instant receive_start_time;  // The start of the activities for which its link is at fault.
   std::size_t unapplied_record_count = 0;
   WindowedMaximum heartbeat_gap{15s};
   WindowedMaximum recent_stall{1s};  // By how much a heartbeat gap exceeded the interval.
@@ -99,10 +99,12 @@ class FailureDetector {
   std::vector<SessionId> newly_ready_sessions_;  // Since check_timeouts; none is inherited.
   TimeoutSeries heartbeat_timeouts_{/*retention=*/2s};
   TimeoutSeries progress_timeouts_{/*retention=*/10s};  // Also those of busy_timeout.
-  std::optional<std::string> timed_out_node_name_;      // Of the latest of progress_timeouts_.
-  std::vector<SessionId> heartbeat_senders_;            // Since advance_time.
+  // The node of the latest of progress_timeouts_.
+  std::optional<std::string> timed_out_node_name_;
+  std::vector<SessionId> heartbeat_senders_;  // Since advance_time.
   Backoff starvation_backoff_ = make_starvation_backoff();
-  Instant starvation_time_;                   // Of the takeover that started its latest hold.
+  // The time of the takeover that started its latest hold.
+  Instant starvation_time_;
   std::set<std::string> starved_node_names_;  // Replaced, and without a new session yet.
 };
 

@@ -37,7 +37,7 @@ class IsolatedNodeDetector {
   static constexpr Duration reconnect_timeout = 1s;
 
   std::map<SessionId, Instant> start_times_;
-  std::map<SessionId, Instant> report_times_;  // Of the latest report with `lacks_shard`.
+  std::map<SessionId, Instant> report_times_;  // The time of the latest report with `lacks_shard`.
   std::set<SessionId> isolated_sessions_;
 };
 

@@ -20,8 +20,9 @@ struct Leaf {
   std::size_t player_count = 0;
   double utilization = 0;  // Step cost divided by step duration.
   bool has_script_cost = false;
-  std::optional<Vector3> dominant_group_position;  // Of a group that causes most of the step cost.
-  bool is_settled = false;                         // The handoffs of the last change are done.
+  // The position of a group that causes most of the step cost.
+  std::optional<Vector3> dominant_group_position;
+  bool is_settled = false;  // The handoffs of the last change are done.
 };
 
 // A node that may receive areas. Its load is the sum over its leaves.

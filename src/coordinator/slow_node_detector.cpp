@@ -13,7 +13,7 @@ constexpr Duration onset_duration = 400ms;
 // When loss starts everywhere, the tails rise one after the other, since each ignores two stalls.
 // So this fraction of the peers' longest recent stall counts as their delay at once.
 constexpr int peer_stall_divisor = 8;
-// Of the upper quartile, so that a few slow nodes don't hide each other.
+// Limits the stall of the upper quartile, so that a few slow nodes don't hide each other.
 constexpr Duration max_minority_stall = 32ms;
 constexpr Duration starved_node_delay = 500ms;  // Shorter calls leave enough samples for a tail.
 // A session's first tail is the lowest of three samples, which a starved node often passes.

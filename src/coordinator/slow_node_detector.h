@@ -22,7 +22,8 @@ class SlowNodeDetector {
     SlownessDetector detector;
     NodeSpeed speed = NodeSpeed::normal;
     Duration delay{};
-    Duration recovery_duration{};  // Of `detector`. It doubles with each episode.
+    // The recovery duration of `detector`. It doubles with each episode.
+    Duration recovery_duration{};
     Instant recovery_time;
     bool is_admitted = false;       // The rate limit has allowed this episode to move partitions.
     bool has_lost_players = false;  // In this episode.

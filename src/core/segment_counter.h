@@ -7,7 +7,7 @@
 
 namespace nimbara {
 
-// Of data segments, since the connection's start. Both wrap around.
+// The counts of data segments, since the connection's start. Both wrap around.
 struct SegmentCounts {
   std::uint32_t sent_count = 0;
   std::uint32_t retransmitted_count = 0;

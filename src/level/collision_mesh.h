@@ -13,7 +13,7 @@ class btQuantizedBvh;  // NOLINT(readability-identifier-naming)
 namespace nimbara::level {
 
 struct RayHit {
-  double fraction = 0;  // Of the segment, from 0 to 1.
+  double fraction = 0;  // A fraction of the segment, from 0 to 1.
   Vector3 position;
   std::array<double, 3> normal{};  // Has length 1, and faces the start of the segment.
 

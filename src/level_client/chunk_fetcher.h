@@ -50,7 +50,7 @@ class ChunkFetcher {
   ConnectionId connection_{};
   std::set<assets::Hash> requested_hashes_;  // On connection_, and without a reply.
   std::size_t replica_index_ = 0;
-  Instant next_send_time_;  // Of a request, or of a dial while disconnected.
+  Instant next_send_time_;  // The time of a request, or of a dial while disconnected.
   Instant progress_time_;   // When bytes last arrived, or the dial began.
   std::size_t partial_byte_count_ = 0;
 };

@@ -27,7 +27,7 @@ struct Topic {
   return topic.layer == proto::LAYER_NONE;
 }
 
-// Of a cell topic.
+// Returns the area of a cell topic.
 [[nodiscard]] Rectangle get_cell_area(const Topic& topic);
 [[nodiscard]] Topic from_proto(const proto::Topic& message);
 [[nodiscard]] proto::Topic to_proto(const Topic& topic);
@@ -69,7 +69,7 @@ class FeedSubscription {
   [[nodiscard]] std::span<const FeedSlice> get_slices() const { return slices_.get_slices(); }
   [[nodiscard]] std::span<const PoseRow> get_poses() const { return poses_; }
   [[nodiscard]] LogIndex get_index() const { return index_; }
-  // Of the leader at the latest resubscribe.
+  // Returns the term of the leader at the latest resubscribe.
   [[nodiscard]] Term get_term() const { return term_; }
   // Returns whether the shard had imported the group that `source` sealed with `sequence`, at
   // get_index. True for 0, which stands for an unknown sequence.

@@ -38,7 +38,7 @@ class LogLink {
   [[nodiscard]] bool has_leader() const;
   // Whether a replica has refused the credential as revoked.
   [[nodiscard]] bool is_revoked() const { return is_revoked_; }
-  // Of the latest leader; 0 before the first.
+  // Returns the term of the latest leader; 0 before the first.
   [[nodiscard]] Term get_leader_term() const { return leader_term_; }
   // Returns true once for each new leader or new connection to it. Whatever was sent before may be
   // lost, so the caller attaches, subscribes and resends. Call it after each handle_message.
@@ -77,7 +77,7 @@ class LogLink {
     ConnectionId connection{};
     Instant next_dial_time;
     bool has_answered = false;             // On `connection`.
-    Instant expiry_time = Instant::max();  // Of `connection`, while no leader is known.
+    Instant expiry_time = Instant::max();  // The expiry of `connection`, while no leader is known.
   };
 
   void handle_leader_status(ConnectionId connection, const proto::LeaderStatus& status);

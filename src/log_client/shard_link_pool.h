@@ -29,7 +29,7 @@ struct ShardLink {
   // Dialled at addresses from the command line, which it keeps. It is never idle.
   bool is_permanent = false;
   Instant use_time;
-  Instant message_time;  // Of the leader's latest message, or of the first dial.
+  Instant message_time;  // The time of the leader's latest message, or of the first dial.
   Instant check_time = message_time;
 };
 

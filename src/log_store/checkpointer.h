@@ -55,7 +55,7 @@ class Checkpointer {
   std::uint64_t checkpointed_cost_ = 0;  // replay_cost_ at the latest checkpoint.
   std::uint64_t next_checkpoint_cost_;
   std::uint64_t spare_start_byte_count_ = 0;  // applied_byte_count_ at the latest spare write.
-  std::optional<SnapshotBuffer> buffer_;      // Of the checkpoint that is due.
+  std::optional<SnapshotBuffer> buffer_;      // The buffer of the checkpoint that is due.
   std::shared_ptr<CapturedState> unwritten_checkpoint_;  // Waits for the log to be synced up to it.
   std::size_t base_record_count_ = SIZE_MAX;             // The lowest since the last checkpoint.
   bool is_checkpoint_in_progress_ = false;

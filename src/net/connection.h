@@ -34,7 +34,7 @@ struct ConnectionSetup {
   ConnectionId id{};
   ConnectionObserver* observer = nullptr;
   Duration handshake_timeout{};
-  std::size_t* open_connection_count = nullptr;  // Of the event loop.
+  std::size_t* open_connection_count = nullptr;  // The counter of the event loop.
   DownloadServer* download_server = nullptr;
 };
 
@@ -60,7 +60,8 @@ class SocketTransfer : public ConnectionTransfer {
                                                                       SocketPoller& poller) = 0;
   ConnectionId id{};
   bool is_player = false;
-  std::shared_ptr<const void> accept_token;  // Of the host that has accepted the connection.
+  // A token from the host that has accepted the connection.
+  std::shared_ptr<const void> accept_token;
 };
 
 class Connection : public std::enable_shared_from_this<Connection> {

@@ -258,7 +258,7 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
   // Clients only. It is not cryptographic: masks protect proxies from scripts in browsers only.
   std::optional<std::minstd_rand> key_generator_;
   std::optional<FrameDecoder> decoder_;
-  std::optional<std::string> ping_payload_;  // Of the latest ping that has no pong yet.
+  std::optional<std::string> ping_payload_;  // The payload of the latest ping that has no pong yet.
 };
 
 std::shared_ptr<Connection> PlayerTransfer::resume_connection(const ConnectionSetup& setup,

@@ -21,7 +21,7 @@ class ServerContext {
 
   // Returns a new reference, which stays valid after a reload.
   [[nodiscard]] OpenSslPointer<SSL_CTX> acquire_context() const;
-  // Of the certificate in use, which may differ from the file's.
+  // Returns the expiry of the certificate in use, which may differ from the file's.
   [[nodiscard]] std::chrono::sys_seconds get_expiry_time() const;
 
  private:

@@ -32,7 +32,7 @@ struct LoopState {
         handshakes(context.get_executor(), options.handshake_thread_count) {}
 
   std::vector<SocketHost*> hosts_to_poll;
-  // Of dialled wss:// links, by HostOptions::gateway_authority_file.
+  // The contexts of dialled wss:// links, by HostOptions::gateway_authority_file.
   std::map<std::filesystem::path, OpenSslPointer<SSL_CTX>> client_contexts;
   std::string key_exchange_groups;
   std::size_t open_connection_count = 0;
@@ -122,8 +122,8 @@ class SocketHost final : public Host,
   LoopState& loop_;
   HostOptions options_;
   Process* process_ = nullptr;                   // Null before start and after stop.
-  OpenSslPointer<SSL_CTX> tls_context_;          // Of peer links.
-  std::optional<ServerContext> server_context_;  // Of accepted wss:// links.
+  OpenSslPointer<SSL_CTX> tls_context_;          // The context of peer links.
+  std::optional<ServerContext> server_context_;  // The context of accepted wss:// links.
   std::unique_ptr<Listener> listener_;
   HashMap<ConnectionId, Link> links_;
   std::vector<ConnectionId> connections_to_flush_;

@@ -71,7 +71,7 @@ class SocketPoller {
   bool is_socket_drained_ = false;  // By the latest read_socket.
   bool is_timing_ = false;
   bool is_end_of_read_ = false;
-  MessageArrival read_arrival_;  // Of the last byte that read_socket returned.
+  MessageArrival read_arrival_;  // The arrival of the last byte that read_socket returned.
   // Holds epoll_descriptor_ except while batch_timer_ runs.
   asio::posix::basic_stream_descriptor<Executor> watcher_;
   Timer batch_timer_;

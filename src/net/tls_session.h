@@ -47,7 +47,8 @@ class TlsSession {
   // OpenSSL's memory BIO would add a copy and a memset in each direction.
   std::string_view input_;
   boost::beast::flat_buffer output_;
-  boost::beast::flat_buffer* destination_ = &output_;  // Of the records that OpenSSL writes.
+  // The destination of the records that OpenSSL writes.
+  boost::beast::flat_buffer* destination_ = &output_;
   OpenSslPointer<SSL> session_;
   std::size_t max_byte_count_per_key_;
   std::size_t key_byte_count_ = 0;  // Encrypted since the latest key update.

@@ -79,7 +79,7 @@ class DormantTable {
 
   PackedGroupList groups_;
   RecordTable records_;
-  IdIndex group_indexes_;  // Of every packed object; a held object has held_object_flag.
+  IdIndex group_indexes_;  // The group of every packed object; a held object has held_object_flag.
   std::vector<ObjectIndex> unused_indexes_;
   ObjectIndex next_index_ = 0;
   std::size_t object_count_ = 0;

@@ -44,7 +44,7 @@ struct alignas(64) MotionBlock {
 
   std::uint64_t version = 0;  // See Membership. It keeps rising when the block is reused.
   Tick tick{};
-  std::uint64_t batch_number = 0;     // Of the latest batch with a slice for this block.
+  std::uint64_t batch_number = 0;     // The number of the latest batch with a slice for this block.
   std::uint32_t reference_count = 0;  // The occupied rows, plus 1 while it is pinned.
   std::uint32_t step_count = 0;
   std::uint32_t safe_step_count = 0;  // Further steps that need no visit of the rows.

@@ -11,13 +11,13 @@ namespace nimbara::physics {
 
 // Everything that decides a body's next step.
 struct Body {
-  Vector3 position;                 // Of the feet.
+  Vector3 position;                 // The position of the feet.
   std::int32_t vertical_speed = 0;  // In quanta per second; 0 on the ground.
   bool operator==(const Body&) const = default;
 };
 
 struct MoveCommand {
-  Vector3 displacement;  // Of one step. Its z is ignored.
+  Vector3 displacement;  // The displacement of one step. Its z is ignored.
   bool is_jump = false;  // Ignored in the air.
 };
 

@@ -12,9 +12,9 @@ namespace wire = proto::raft;
 
 struct Message {
   wire::Envelope envelope;
-  std::vector<Entry> entries;  // Of an Append.
-  std::string_view chunk;      // Of a SnapshotChunk; points into the decoded bytes.
-  Membership membership;       // Of a SnapshotChunk.
+  std::vector<Entry> entries;  // The entries of an Append.
+  std::string_view chunk;      // The chunk of a SnapshotChunk; points into the decoded bytes.
+  Membership membership;       // The membership of a SnapshotChunk.
 };
 
 struct DecodeResult {

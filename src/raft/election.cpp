@@ -15,7 +15,7 @@ constexpr std::uint64_t max_jitter_permille = 400;
 // A non-voter campaigns late. It must at all, because its log may be the newest while a candidate
 // with an uncommitted promotion needs its vote.
 constexpr double non_voter_timer_factor = 4;
-// Of two candidates in one term, the preferred one retries early, in case the vote is split.
+// Among two candidates in one term, the preferred one retries early, in case the vote is split.
 constexpr double split_vote_timer_factor = 0.2;
 constexpr Duration seed_warning_interval = 5s;
 // Counts from the start. A seed that never connects may be a former or a future member.

@@ -75,7 +75,7 @@ class Election {
   Phase phase_ = Phase::idle;
   int attempt_count_ = 0;  // Pre-votes started or conceded in this term since a leader was heard.
   Duration request_time_{};
-  Duration seed_warning_time_{};  // Of the latest warning about awaited seeds.
+  Duration seed_warning_time_{};  // The time of the latest warning about awaited seeds.
   // The required seeds that have connected, and have granted no pre-vote since.
   std::set<std::string> pending_seed_addresses_;
   std::map<std::string, Claim> grants_;

@@ -59,7 +59,7 @@ class Leader {
 
   Context& context_;
   std::uint64_t sequence_ = 0;
-  LogIndex first_index_;  // Of this term.
+  LogIndex first_index_;  // The first index of this term.
   Duration quorum_check_time_;
   std::map<std::string, Replicator> replicators_;  // One per other member.
   std::optional<Transfer> transfer_;

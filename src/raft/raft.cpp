@@ -251,7 +251,7 @@ struct Node::Roles {
   bool has_started_empty;
   bool has_reported_removal = false;
   Duration leader_timeout{};                     // From the latest LeaderHeader.
-  std::vector<std::string> unreached_addresses;  // Of force_verification's peer_addresses.
+  std::vector<std::string> unreached_addresses;  // A subset of force_verification's peer_addresses.
   Duration recovery_warning_time = recovery_warning_interval;
   Duration join_time{};
   std::string redirect_address;  // The leader, according to a seed.

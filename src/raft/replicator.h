@@ -88,8 +88,8 @@ class Replicator {
   std::uint64_t transfer_id_ = 0;
   std::uint64_t sent_byte_count_ = 0;
   std::uint64_t received_byte_count_ = 0;
-  LogIndex
-      sent_snapshot_index_{};  // Of the latest snapshot that was sent whole to this incarnation.
+  // The index of the latest snapshot that was sent whole to this incarnation.
+  LogIndex sent_snapshot_index_{};
 
   Duration heartbeat_time_{};
   std::optional<Duration> reply_time_;

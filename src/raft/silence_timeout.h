@@ -29,7 +29,7 @@ class SilenceTimeout {
   [[nodiscard]] Duration get_longest_gap() const;
 
   const Context& context_;
-  std::map<Term, Contacts> contacts_;  // Of the last two leaders.
+  std::map<Term, Contacts> contacts_;  // The contacts of the last two leaders.
   int short_term_count_ = 0;           // Consecutive, before the current leader.
   Duration longest_gap_{};
   Duration gap_decay_time_{};

@@ -45,7 +45,7 @@ class SlowLinkDetector {
   Backoff backoff_{10s, 10min, 1min};
   Term slow_term_{};                 // The latest that a message has outlasted.
   Duration hold_{};                  // For slow_term_, from the end of that message.
-  std::size_t slow_byte_count_ = 0;  // Of the largest message that has outlasted its term.
+  std::size_t slow_byte_count_ = 0;  // The size of the largest message that has outlasted its term.
   Throughput throughput_;
 };
 

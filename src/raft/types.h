@@ -35,7 +35,8 @@ struct Member {
   std::string address;
   bool is_voter = false;
   Transition transition = Transition::none;
-  std::uint64_t incarnation = 0;  // Of its latest barrier. No other one counts as verified.
+  // The incarnation of its latest barrier. No other one counts as verified.
+  std::uint64_t incarnation = 0;
   bool operator==(const Member&) const = default;
 };
 
@@ -132,7 +133,8 @@ struct Effects {
   std::optional<Snapshot> snapshot_to_restore;  // Precedes committed_entries.
   std::vector<Entry> committed_entries;         // Every type, consecutive.
   bool needs_snapshot = false;                  // Answer with Node::provide_snapshot.
-  Instant deadline;                             // Of the next take_effects; may be `now`.
+  // The deadline of the next take_effects; may be `now`.
+  Instant deadline;
 };
 
 struct MemberStatus {

@@ -129,10 +129,12 @@ class SimulatedHost final : public Environment, public BusyReporter, public Stag
   DurationRange background_delay{200us, 2ms};      // Duration of one background job.
   DurationRange network_delay{50us, 500us};        // Added to each message that this host sends.
   DurationRange stage_delay = normal_stage_delay;  // From a stage's event or timer until it runs.
-  // Of the messages from and to this host. A loss delays its connection by retransmission_timeout.
+  // A fraction of the messages from and to this host. A loss delays its connection by
+  // retransmission_timeout.
   double loss_fraction = 0;
   Duration retransmission_timeout = 200ms;
-  double downlink_bytes_per_second = 0;  // Of each connection to this host; 0 is unlimited.
+  // The rate of each connection to this host; 0 is unlimited.
+  double downlink_bytes_per_second = 0;
   // Below 1, the process is stopped for the remaining time, in random bursts of a 40 ms mean
   // period.
   double cpu_share = 1;
@@ -160,8 +162,8 @@ class SimulatedHost final : public Environment, public BusyReporter, public Stag
   Duration cpu_time_{};
   std::vector<ConnectionId> busy_report_connections_;
   BusyReport busy_report_{.start_time = Instant::max()};
-  std::optional<Instant> busy_message_time_;  // Of the latest message of busy_report_.
-  Instant steal_start_time_;                  // Of the current or the next burst.
+  std::optional<Instant> busy_message_time_;  // The time of the latest message of busy_report_.
+  Instant steal_start_time_;                  // The start of the current or the next burst.
   Instant steal_end_time_;
   std::map<WorkQueue, Instant> queue_idle_times_;
   Duration wall_clock_offset_{};

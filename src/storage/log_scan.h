@@ -18,7 +18,7 @@ struct LogPosition {
 struct EntryLocation {
   LogPosition position;
   std::uint64_t segment_number = 0;
-  std::uint64_t offset = 0;  // Of the frame.
+  std::uint64_t offset = 0;  // The offset of the frame.
   std::uint32_t payload_byte_count = 0;
 };
 
@@ -80,7 +80,7 @@ class SegmentReader {
   FileSystem& file_system_;
   std::vector<Path> directories_;
   std::uint64_t replica_id_;
-  Segment current_segment_;  // Of read_entry.
+  Segment current_segment_;  // The segment of read_entry.
   std::string frame_bytes_;
 };
 

@@ -13,7 +13,7 @@ struct SegmentHeader {
   std::uint64_t number = 0;  // Consecutive, from 1.
   // The valid length of the previous segment, every byte of which is synced.
   std::uint64_t previous_byte_count = 0;
-  LogIndex last_index{};  // Of the log when this segment began.
+  LogIndex last_index{};  // The last index of the log when this segment began.
 };
 
 inline constexpr std::size_t segment_header_byte_count = envelope_byte_count + 32;

@@ -15,7 +15,7 @@ namespace nimbara::world {
 struct LevelAssets {
   proto::Asset model;
   proto::Asset collision;
-  assets::ChunkMap chunks;  // Of both.
+  assets::ChunkMap chunks;  // The chunks of both.
   std::vector<level::Triangle> triangles;
   level::Bounds collision_bounds;
 };

@@ -13,7 +13,7 @@ namespace nimbara::world {
 
 // An object that the world creates once.
 struct Placement {
-  std::uint32_t digest = 0;            // Of its table in the files.
+  std::uint32_t digest = 0;            // The digest of its table in the files.
   std::vector<proto::Object> objects;  // The root and then its contents, with ids from 1.
   std::string former_key;              // If that key has been created, this one creates nothing.
 };

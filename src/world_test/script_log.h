@@ -17,7 +17,7 @@ class ScriptLog final : public spdlog::sinks::base_sink<spdlog::details::null_mu
   ~ScriptLog() override { spdlog::set_default_logger(previous_logger_); }
 
   std::vector<std::string> printed_lines;
-  std::vector<std::string> errors;  // Of handlers.
+  std::vector<std::string> errors;  // The errors of handlers.
 
  private:
   void sink_it_(const spdlog::details::log_msg& message) override {

@@ -10,7 +10,7 @@ namespace nimbara::world_test {
 
 struct TestSuite {
   world::World world;
-  assets::ChunkMap chunks;  // Of the world's levels.
+  assets::ChunkMap chunks;  // The chunks of the world's levels.
   world::SourceFiles test_files;
 };
 

@@ -39,7 +39,7 @@ async function* mergeLogs(logs, crossings) {
 //   checkpoints  { shard, index, bytes } or { shard, index, state } of every replica
 //   decodeFrames a function from a session to its decoded frames
 //   lastCityId   the highest id of the initial world, if `logs` omits its objects
-// Of a session with isOmitted, only the actions are used.
+// For a session with isOmitted, only the actions are used.
 export async function checkEvidence(evidence, findings) {
   const { logs, checkpoints, sessions, decodeFrames, shardCount, isScripted } = evidence;
   const { report, reportTiming, count, checkDelay, listFaults } = findings;

@@ -2,7 +2,7 @@
 const STEP_DURATION_MS = 50;
 const WINDOW_DURATION_MS = 4000;
 const MIN_OVERLOADED_RATE = 0.1;
-// Of each window, as by a handoff or a slow sync.
+// Limits the stall in each window, as by a handoff or a slow sync.
 const MAX_STALL_MS = 1000;
 
 function isAffectedBy({ shard, nodeName }, fault) {

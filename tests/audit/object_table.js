@@ -11,7 +11,7 @@ export class ObjectTable {
   usedIds = new Set();
   loans = new Loans(this);
   #contents = new Map();
-  // Of the current transaction, each { holder, asset, amount }. A message counts as delivered.
+  // The changes of the current transaction, each { holder, asset, amount }. A message counts as delivered.
   #changes = [];
 
   constructor(observer) {

@@ -22,7 +22,7 @@ function isNpc({ kind }) {
 }
 
 export class Replay extends ObjectTable {
-  shard = 0; // Of the latest entry, as is `index`.
+  shard = 0; // The shard of the latest entry, as is `index`.
   index = 0;
   crossings = new Crossings(this);
   fences = new Fences(this);

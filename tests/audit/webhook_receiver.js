@@ -9,7 +9,7 @@ import { text } from "node:stream/consumers";
 const REFUSAL_INTERVAL = 50;
 
 export class WebhookReceiver {
-  // Of the accepted requests, in order: { isSigned, entries }, each entry as { id, sequence }.
+  // The contents of the accepted requests, in order: { isSigned, entries }, each entry as { id, sequence }.
   deliveries = [];
   #secret = randomBytes(32).toString("hex");
   #requestCount = 0;

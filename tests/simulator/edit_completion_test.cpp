@@ -21,7 +21,7 @@ constexpr int cart_count = 4;
 constexpr int player_count = 4;
 constexpr Duration poll_interval = 25ms;
 constexpr Duration timeout = 60s;
-// Of the four districts, and their common corner.
+// The centres of the four districts, and their common corner.
 constexpr std::array<std::pair<int, int>, 5> sites_m{
     {{400, 400}, {1600, 400}, {400, 1600}, {1600, 1600}, {998, 998}}};
 

@@ -112,7 +112,7 @@ class RecoveryRun {
     replica.disk = std::make_unique<storage::MemoryFileSystem>();
   }
 
-  // Of the replica of each shard that has applied most.
+  // Takes a snapshot of the replica of each shard that has applied most.
   std::vector<AuthoritySnapshot> take_snapshots() {
     std::vector<AuthoritySnapshot> snapshots(shard_count_);
     for (const SimulatedCity::Replica& replica : city_.replicas) {

@@ -82,7 +82,8 @@ struct PlantedBug {
   const char* name;
   const char* expected_message;
   std::size_t shard_count = 1;
-  const char* ignored_suffix = nullptr;  // Of the violations that are a side effect of the bug.
+  // The suffix of the violations that are a side effect of the bug.
+  const char* ignored_suffix = nullptr;
 };
 
 // Ends the process at the first violation, as a failed invariant check does.

@@ -13,7 +13,7 @@
 namespace nimbara {
 
 struct CityOptions {
-  std::size_t replica_count = 3;  // Of each shard.
+  std::size_t replica_count = 3;  // Applies to each shard.
   std::size_t node_count = 3;
   std::size_t gateway_count = 2;
   CoordinatorOptions coordinator;

@@ -68,7 +68,7 @@ class UserCity : public SimulatedCity {
 
   struct OnlinePeaks {
     std::size_t player_count = 0;
-    std::size_t character_count = 0;  // Of one user.
+    std::size_t character_count = 0;  // Applies to one user.
     std::size_t login_count = 0;      // In total.
   };
   // Replays the logins and logouts of all shards, in the order of their save times.

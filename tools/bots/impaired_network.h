@@ -50,7 +50,7 @@ class ImpairedNetwork final : public Environment {
   struct Direction {
     struct Stream {
       DegradedLink* gateway_link = nullptr;
-      Instant due_time;  // Of the connection's latest event.
+      Instant due_time;  // The time of the connection's latest event.
     };
     Instant queue_event(Event event, Instant profile_due_time);
     // Removes the first event if it is due at `now`. Its stamp gets the due time.
@@ -70,7 +70,7 @@ class ImpairedNetwork final : public Environment {
   NetworkProfile profile_;
   RandomStream random_;
   ClientLinksByAddress* gateway_links_;
-  double phase_fraction_;  // Of the periodic impairments.
+  double phase_fraction_;  // The phase of the periodic impairments.
   Direction incoming_;
   Direction outgoing_;
 };

@@ -24,7 +24,7 @@ struct MovementCommand {
 
 struct Boundary {
   Point point;
-  Point normal;  // Of length 1.
+  Point normal;  // Has length 1.
 };
 
 // Returns where one pair of `cohort` crosses a boundary between two owners.
@@ -80,7 +80,7 @@ class MovementPlanner {
   std::optional<StrollPlanner> stroll_;
   double weave_deviation_degrees_ = 0;
   double weave_sign_ = 1;
-  Point weave_direction_;  // Of the latest move.
+  Point weave_direction_;  // The direction of the latest move.
   RandomStream random_;    // Last, because it is large and most moves don't use it.
 };
 

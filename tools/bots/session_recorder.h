@@ -47,10 +47,10 @@ class SessionRecorder {
   std::vector<std::string> gateway_addresses_;
   std::function<void()> yield_thread_;
   std::size_t lookup_count_ = 0;
-  Instant event_time_;                 // Of the latest event; it never decreases.
-  std::optional<Duration> stamp_lag_;  // Of the current network event.
+  Instant event_time_;                 // The time of the latest event; it never decreases.
+  std::optional<Duration> stamp_lag_;  // The lag of the current network event.
   std::uint64_t message_fingerprint_ = 0;
-  InstanceId instance_{};  // Of the latest frame.
+  InstanceId instance_{};  // The instance of the latest frame.
 };
 
 }  // namespace nimbara::bench

@@ -27,7 +27,7 @@ class OperationsLoad {
   struct Child {
     ProcessIdentity identity;
     std::optional<pid_t> pid;
-    Duration earlier_cpu_time{};  // Of the processes before `pid`.
+    Duration earlier_cpu_time{};  // The CPU time of the processes before `pid`.
   };
 
   void start_child(Child& child, std::vector<std::string> arguments);

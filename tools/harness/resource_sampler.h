@@ -28,7 +28,7 @@ class ResourceSampler {
  private:
   struct CpuAccount {
     pid_t pid = 0;
-    Duration earlier_time{};  // Of the incarnations before `pid`.
+    Duration earlier_time{};  // The CPU time of the incarnations before `pid`.
     Duration current_time{};
   };
 

@@ -88,16 +88,17 @@ struct PrivateUpdate {
   Instant time;
   std::int64_t balance = 0;
   std::vector<ObjectId> items;  // Held directly by the character, in any order.
-  Tick tick{};                  // Of the character.
+  Tick tick{};                  // The tick of the character.
   bool is_incomplete = false;   // Later frames have more of the items.
 };
 
 // What the load generator added to the receipt of one frame.
 struct FrameTiming {
-  Instant time;                           // The timestamp of the frame and of its contents.
-  Duration stamp_lag{};                   // The frame arrived at most this long before `time`.
-  Duration decode_lag{};                  // From `time` until the bot's view had the frame.
-  std::uint64_t message_fingerprint = 0;  // Of the message that completed the frame.
+  Instant time;           // The timestamp of the frame and of its contents.
+  Duration stamp_lag{};   // The frame arrived at most this long before `time`.
+  Duration decode_lag{};  // From `time` until the bot's view had the frame.
+  // The fingerprint of the message that completed the frame.
+  std::uint64_t message_fingerprint = 0;
 };
 
 struct TickOrderViolation {
@@ -147,7 +148,7 @@ struct ClientHistory {
   std::deque<OwnUpdate> own_updates;
   std::deque<PrivateUpdate> private_updates;
   std::deque<ReceivedEvent> game_events;  // In wire order.
-  std::vector<Instant> event_gap_times;   // Of the frames with has_event_gap.
+  std::vector<Instant> event_gap_times;   // The times of the frames with has_event_gap.
 
   // Element i counts the bytes received in second i after downlink_start_time.
   Instant downlink_start_time;
@@ -181,9 +182,9 @@ struct InjectedFault {
   std::optional<Instant> restart_time;
   // When the restarted replica first was a verified voter that had the saved state.
   std::optional<Instant> rebuilt_time;
-  Duration notice{};             // Of a reclaim.
+  Duration notice{};             // The notice of a reclaim.
   Duration start_uncertainty{};  // An external fault began up to this long after start_time.
-  Duration wall_clock_offset{};  // Of step_wall_clock.
+  Duration wall_clock_offset{};  // The offset of step_wall_clock.
   bool exceeds_single_failure = false;
   bool has_trigger_timed_out = false;
   bool is_skipped = false;  // The precondition was unmet, and nothing was injected.
@@ -199,7 +200,8 @@ struct ResourceSample {
     ProcessIdentity process;
     Duration cpu_time{};  // User and system time so far, earlier incarnations included.
     std::uint64_t resident_byte_count = 0;
-    std::uint64_t data_byte_count = 0;  // Of a replica's data directory, without the archive.
+    // The size of a replica's data directory, without the archive.
+    std::uint64_t data_byte_count = 0;
   };
   Instant time;
   std::vector<ProcessUsage> processes;  // Every server process that was ever started.
@@ -241,7 +243,7 @@ struct OverloadRecord {
 };
 
 struct HarnessRecord {
-  proto::CreateWorld initial_world;  // Of the whole city.
+  proto::CreateWorld initial_world;  // The world of the whole city.
   Instant load_start_time;
   Instant load_end_time;
   Instant drain_end_time;  // Clients have stopped recording.

@@ -47,7 +47,7 @@ class ViewLogWriter {
 struct ViewEvent {
   enum class Type : std::uint8_t { frame, reset, removal, update };
   Type type = Type::frame;
-  Instant time;  // Of the current frame.
+  Instant time;  // The time of the current frame.
   // For a removal or an update. `state` is valid until the next read_event.
   std::uint32_t object_number = 0;
   const ObservedState* state = nullptr;

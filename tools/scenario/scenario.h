@@ -388,7 +388,7 @@ struct Scenario {
   OfflineCharacters offline;
   std::string world_directory;        // Supplies types, zones and scripts; empty for none.
   bool uses_scripted_trades = false;  // See scripted_trade.h.
-  int weave_degrees = 0;              // Of every NPC and player; see proto::Route.
+  int weave_degrees = 0;              // Applies to every NPC and player; see proto::Route.
   std::vector<Zone> zones;
   std::vector<Path> paths;
   std::vector<Placement> placements;

@@ -30,7 +30,7 @@ struct GeneratedGroup {
     ObjectId parent{};                       // The vehicle that it is attached to; 0 for the root.
     std::vector<std::size_t> rider_indexes;  // Into GeneratedWorld::players, in boarding order.
   };
-  std::string name;               // Of the coupled_groups entry.
+  std::string name;               // The name of the coupled_groups entry.
   std::vector<Vehicle> vehicles;  // The root is first.
   ObjectId container{};           // Attached to the root in vehicle_with_container, else 0.
 };

@@ -6,7 +6,7 @@ const OUTAGE_THRESHOLD_MS = 1500;
 
 export class Availability {
   readonly #client: Client;
-  #probeStartTime = Infinity; // Of the probe that has no answer.
+  #probeStartTime = Infinity; // The start of the probe that has no answer.
 
   constructor(client: Client) {
     this.#client = client;

@@ -103,7 +103,7 @@ export class Client extends Emitter<ClientEvents> {
   readonly #firstGateway: string;
   #login?: { character: WorldObject; world: World };
   #clockRate = 1;
-  #timer: ReturnType<typeof setTimeout>; // Of the login or the logout.
+  #timer: ReturnType<typeof setTimeout>; // The timeout of the login or the logout.
   #logoutState: "none" | "due" | "sent" = "none";
   #hasEnded = false;
   #isService = false;

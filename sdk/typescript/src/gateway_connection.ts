@@ -18,7 +18,7 @@ const MAX_REASSEMBLED_BYTE_COUNT = 256 * 2 ** 20;
 const PEAK_DECAY_PER_MESSAGE = 31 / 32;
 
 export class GatewayConnection {
-  /** Of the latest message, or of the dial. */
+  /** The time of the latest message, or of the dial. */
   receiveTime = performance.now();
   readonly dialTime = this.receiveTime;
   /** From the gateway's latest frame or heartbeat, as are the next five. */
@@ -28,7 +28,7 @@ export class GatewayConnection {
   minDelay = 0;
   maxDelay = 0;
   logSilence = 0;
-  /** Of a standby's latest answer. */
+  /** The round trip of a standby's latest answer. */
   roundTrip = 0;
   /** The size of the largest recent message. */
   peakByteCount = 0;
@@ -44,8 +44,8 @@ export class GatewayConnection {
   #redundant?: RedundantConnection;
   #isClosed = false;
   #sendTime = this.receiveTime;
-  #unacknowledgedTime = 0; // Of the first message that is not acknowledged.
-  #pingTime?: number; // Of the first ping since the latest heartbeat.
+  #unacknowledgedTime = 0; // The time of the first message that is not acknowledged.
+  #pingTime?: number; // The time of the first ping since the latest heartbeat.
   #pendingDeactivationCount = 0;
   #originalByteCount = 0;
   #receivedByteCount = 0; // With the copies that came before their originals.
@@ -193,7 +193,7 @@ export class GatewayConnection {
     return message;
   }
 
-  // Of a message and its copy, only the first is read.
+  // Reads only the first of a message and its copy.
   #deliverMessage(data: unknown, byteOffset: number): void {
     if (this.#isClosed || byteOffset !== this.#receivedByteCount) return;
     this.listener.handleMessage(this, data);

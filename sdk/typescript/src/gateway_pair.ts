@@ -14,7 +14,7 @@ import type { WebSocketConstructor } from "./web_socket.js";
 
 export interface ConnectionEvent {
   type: "switched" | "active_closed" | "standby_ready" | "standby_closed";
-  /** Of the gateway. */
+  /** The address of the gateway. */
   address: string;
   detail: string;
 }
@@ -51,7 +51,7 @@ export interface PairListener {
 const PROTOCOL_VERSION = 3;
 const ACTIVE_PING_INTERVAL = 500;
 const STANDBY_PING_INTERVAL = 2000;
-const COMPARISON_INTERVAL = 300; // Of a standby's pings beside a slow gateway.
+const COMPARISON_INTERVAL = 300; // The interval of a standby's pings beside a slow gateway.
 const CONNECT_TIMEOUT = 2000;
 const ABANDON_TIMEOUT = 15_000;
 // After it the player waits for the missing standby, so that is dialled like an active connection.
@@ -97,7 +97,7 @@ export class GatewayPair implements SocketListener {
   readonly #loginId = (Math.random() * 2 ** 32 + Date.now()) >>> 0;
   #proof?: proto.SessionProof;
   #queueProof?: proto.QueueProof;
-  #shard = 0; // Of the character, according to the active gateway.
+  #shard = 0; // The shard of the character, according to the active gateway.
   #acceptsRedirect = true;
   #isRedirected = false;
   #timer?: ReturnType<typeof setTimeout>;

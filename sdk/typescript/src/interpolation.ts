@@ -9,12 +9,12 @@ const MAX_BLEND_DURATION = 250;
 const TELEPORT_MARGIN_M = 2;
 
 export interface SavedPose extends Pose {
-  /** Of the latest step, in m/s of game time. */
+  /** The velocity of the latest step, in m/s of game time. */
   velocity: Vector3;
 }
 
 export interface UpdateTiming {
-  /** Of the frame. Ticks measure no time, because actions take ticks too. */
+  /** The slot of the frame. Ticks measure no time, because actions take ticks too. */
   slot: number;
   stepDuration: number;
   midIntervalTicks: number;

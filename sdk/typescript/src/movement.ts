@@ -54,8 +54,8 @@ export class Movement {
   #character?: WorldObject;
   #stepDuration = 0;
   #sequence = 0;
-  #headingSequence = 0; // Of the latest move that chose a heading.
-  #jumpSequence = 0; // Of the latest move that requested a jump.
+  #headingSequence = 0; // The sequence of the latest move that chose a heading.
+  #jumpSequence = 0; // The sequence of the latest move that requested a jump.
   #message?: MoveMessage;
   #posture?: ReturnType<typeof encodePosture>;
   #repeatTimer?: ReturnType<typeof setTimeout>;

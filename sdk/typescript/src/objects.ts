@@ -45,9 +45,9 @@ export interface WorldObject extends Readonly<Details>, Readonly<Pose> {
   readonly id: ObjectId;
   /** Orders the states of this object. x, y, z and heading are the saved pose at this tick. */
   readonly tick: number;
-  /** Of the latest step, in m/s of game time. */
+  /** The velocity of the latest step, in m/s of game time. */
   readonly velocity: Readonly<Vector3>;
-  /** Of a character, from when it was last in the near set. */
+  /** The posture of a character, from when it was last in the near set. */
   readonly posture: Posture;
   readonly lastMoveSequence: number;
   readonly lastActionSequence: number;

@@ -39,7 +39,7 @@ export class Predictor {
   #surroundings?: Surroundings;
   #position: Vector3 = { x: 0, y: 0, z: 0 };
   #heading = 0;
-  #time = 0; // Of #position.
+  #time = 0; // The time of #position.
   #movingDuration = 0; // Since the saved pose.
   #error: Vector3 = { x: 0, y: 0, z: 0 }; // Displayed minus predicted, at #errorTime.
   #errorTime = 0;

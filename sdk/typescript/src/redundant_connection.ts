@@ -6,7 +6,7 @@ import { closeSocket, type WebSocketLike } from "./web_socket.js";
 export class RedundantConnection {
   readonly #socket: WebSocketLike;
   #isClosed = false;
-  #byteOffset?: number; // Of the next message, among the active connection's bytes.
+  #byteOffset?: number; // The offset of the next message, among the active connection's bytes.
 
   /** `hello` has the gateway's redundancy key. */
   constructor(

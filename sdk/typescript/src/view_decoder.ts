@@ -30,7 +30,7 @@ export class ViewDecoder {
   #ownGroup: ObjectState[] = [];
   #ownIds = new Set<ObjectId>();
   #viewpoint = { x: 0, y: 0, z: 0, mid: { entry: 0, exit: 0 }, far: { entry: 0, exit: 0 } };
-  // Of the frame that is being decoded.
+  // The states of the frame that is being decoded.
   #states: ObjectState[] = [];
   #packedRowCount = 0; // One may take a bit, so the limit of a message's size does not bound the memory.
   #hasNewViewpoint = false;

@@ -5,7 +5,7 @@ export interface WebSocketLike {
   addEventListener(type: "message", listener: (event: { data: unknown }) => void): void;
   send(data: Uint8Array): void;
   close(): void;
-  /** Of the package `ws`: closes without waiting for the peer. */
+  /** Only in the package `ws`: closes without waiting for the peer. */
   terminate?(): void;
 }
 

@@ -55,7 +55,7 @@ class MovementApplier {
   std::vector<BlockNumber> pinned_numbers_;
   std::vector<VacantRow> vacant_rows_;
   std::vector<NotableRow> notable_rows_;
-  KeyEdits edits_;  // Of the slice in prepare_block.
+  KeyEdits edits_;  // The edits of the slice in prepare_block.
 };
 
 }  // namespace nimbara

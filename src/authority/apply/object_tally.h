@@ -48,7 +48,7 @@ class ObjectTally {
  private:
   // What one object has added to the totals.
   struct Entry {
-    SessionId session{};  // Of its root.
+    SessionId session{};  // The session of its root.
     PartitionId partition{};
     std::uint32_t byte_count = 0;
     bool is_root = false;

@@ -31,7 +31,7 @@ class StoreEditor {
   struct TouchedObject {
     ObjectId id{};
     std::optional<Object> before;  // Absent if the object was created or came from a message.
-    ObjectIndex index = absent_object_index;  // Of `before`.
+    ObjectIndex index = absent_object_index;  // The index of `before`.
   };
   struct TouchedMessage {
     MessageId id{};

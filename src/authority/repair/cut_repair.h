@@ -9,7 +9,7 @@ namespace nimbara {
 
 struct RepairedCut {
   std::vector<proto::ShardState> states;  // By shard. None is fenced.
-  std::vector<std::string> gaps;          // Of list_cut_gaps.
+  std::vector<std::string> gaps;          // The result of list_cut_gaps.
   std::vector<std::string> losses;        // The changes that may lose or duplicate goods.
 };
 

@@ -23,7 +23,7 @@ struct Container {
   std::map<std::uint64_t, std::vector<const proto::Object*>> contents;  // By holder.
 };
 
-// Of an item's copies, the greatest stays.
+// Orders the copies of an item. The greatest copy stays.
 struct ItemRank {
   bool is_root_kept = false;
   std::uint64_t tick = 0;  // The highest of the item and the items that hold it.

@@ -36,7 +36,7 @@ struct ApplyResult {
   // Each changed object once, except those that only moved within one fine cell and have no layer
   // but LAYER_FINE. Empty for CreateWorld. A grant is not a change.
   std::vector<Change> changes;
-  std::shared_ptr<const SliceList> slices;        // Of a batch; null if it has none.
+  std::shared_ptr<const SliceList> slices;        // The slices of a batch; null if it has none.
   std::vector<ObjectId> granted_roots;            // Whole groups; the store has their new grants.
   std::vector<PartitionId> former_partitions;     // Parallel to granted_roots.
   std::vector<MessageId> deliverable_messages;    // Sent or returned by this record.

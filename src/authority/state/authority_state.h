@@ -79,7 +79,8 @@ void unpack_dormant_groups(proto::ShardState& state,
 // Where to look for an object next.
 struct ObjectLocation {
   std::optional<ShardId> shard;  // Absent if the object is deleted or never existed.
-  Epoch epoch{};                 // Of the object or its tombstone; 0 if the shard is the id's.
+  // The epoch of the object or its tombstone; 0 if the shard is the id's.
+  Epoch epoch{};
 };
 
 struct AuthorityState {

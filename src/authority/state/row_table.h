@@ -16,7 +16,7 @@ inline constexpr std::size_t row_key_byte_count = 12;
 class RowTable {
  public:
   struct Entry {
-    std::uint32_t counter = 0;  // Of the root's id; 0 for the items of a row.
+    std::uint32_t counter = 0;  // The counter of the root's id; 0 for the items of a row.
     bool is_created = false;
   };
 

@@ -7,7 +7,7 @@
 
 namespace nimbara::game {
 
-// Of a recipient's offers, with those that are exempt from recipient_offer_limit.
+// Limits the size of a recipient's offers, with those that are exempt from recipient_offer_limit.
 inline constexpr std::size_t max_total_offer_byte_count = 18'432;
 
 // The rules of the actions with the same names. The caller has checked the partner's kind and

@@ -25,7 +25,8 @@ struct BodyCommand {
 struct BodyStep {
   Vector3 displacement;
   PackedBody body{};
-  // Of a refused report, at most once in each second, and not for 1 to 2 s after a teleport.
+  // The violation of a refused report, at most once in each second, and not for 1 to 2 s after a
+  // teleport.
   physics::Violation violation = physics::Violation::none;
   bool is_above_door = false;  // So it may lose its ground at any time.
 };

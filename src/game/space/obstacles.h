@@ -24,7 +24,7 @@ struct Box {
 [[nodiscard]] Box make_door_box(const Object& door);
 
 struct BoxHit {
-  double fraction = -std::numeric_limits<double>::infinity();  // Of the displacement.
+  double fraction = -std::numeric_limits<double>::infinity();  // A fraction of the displacement.
   std::int32_t Vector3::*axis = &Vector3::x;                   // Perpendicular to the face.
   std::int32_t face = 0;                                       // Its coordinate on that axis.
 };

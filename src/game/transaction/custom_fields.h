@@ -8,7 +8,8 @@
 
 namespace nimbara::game {
 
-inline constexpr std::size_t max_field_byte_count = 8'192;  // Of the fields in one section.
+// Limits the size of the fields in one section.
+inline constexpr std::size_t max_field_byte_count = 8'192;
 
 // Returns an upper bound of the serialized size.
 template <typename Message>

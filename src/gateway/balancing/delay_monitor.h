@@ -73,11 +73,11 @@ class DelayMonitor {
     std::deque<Duration> totals;  // One per interval, oldest first.
     DelayRange range;
   };
-  // Of the current interval.
+  // The samples of the current interval.
   struct ClientSamples {
     std::vector<Duration> excesses;
     std::size_t trial_count = 0;  // With follows_timely_samples.
-    std::size_t loss_count = 0;   // Of those.
+    std::size_t loss_count = 0;   // Counts the clients with losses among them.
   };
   struct AccountQuota {
     Instant next_sample_time;

@@ -15,7 +15,7 @@ namespace nimbara::gateway {
 // Where a character counts as being.
 struct Location {
   ShardId district{};
-  std::uint32_t tile = 0;  // Of protocol/area_keys.h.
+  std::uint32_t tile = 0;  // A tile of protocol/area_keys.h.
   bool operator==(const Location&) const = default;
 };
 

@@ -14,7 +14,8 @@ struct LoadState {
   DelayMonitor delays;
   RecoveryTimer recovery;
   GatewayAdvisor advisor;
-  std::uint32_t session_count = 0;  // Of all threads, with those that await their first frame.
+  // Counts the sessions of all threads, with those that await their first frame.
+  std::uint32_t session_count = 0;
 };
 
 }  // namespace nimbara::gateway

@@ -30,7 +30,7 @@ class RoundTripMeter {
   // delayed by `delay`. Returns at most one sample per slot.
   [[nodiscard]] std::optional<RoundTripSample> record_acknowledgement(std::uint64_t byte_offset,
                                                                       Duration delay, Instant now);
-  // Of the last 4 to 8 s; 0 without a sample.
+  // Returns the minimum of the last 4 to 8 s; 0 without a sample.
   [[nodiscard]] Duration get_minimum() const;
 
  private:

@@ -21,7 +21,7 @@ class ThreadAreas {
   std::vector<std::uint64_t> boundaries_;  // The lowest key of each thread but the first.
 };
 
-// Of the busiest thread in each respect.
+// The load of the busiest thread in each respect.
 struct ThreadLoad {
   double cpu_share = 0;
   Duration round_duration{};   // Per slot.

@@ -73,7 +73,8 @@ class FramePublisher {
   const Object* round_character_ = nullptr;  // From prepare_round until the end of that round.
   const Object* viewpoint_ = nullptr;  // Likewise: the character, or the one that it spectates.
   std::uint64_t view_phase_ = 0;       // Sessions of equal phase get outer tiers in the same slots.
-  Slot early_slot_{};                  // Of the latest early round that has served the session.
+  // The slot of the latest early round that has served the session.
+  Slot early_slot_{};
   std::uint64_t sent_world_field_change_count_ = 0;
   std::uint64_t sent_definition_change_count_ = 0;
   std::uint32_t sent_clock_rate_permille_ = 0;
@@ -83,9 +84,10 @@ class FramePublisher {
   SessionEvents events_{context_};
   Spectator spectator_;
   proto::Frame::Welcome welcome_;
-  Instant target_deadline_ = Instant::max();   // Of the wait for a spectated character.
-  Instant transit_deadline_ = Instant::max();  // Of the present MemberWait::transit.
-  Instant group_deadline_ = Instant::max();    // Of the first frame's wait for a withheld group.
+  Instant target_deadline_ = Instant::max();   // The end of the wait for a spectated character.
+  Instant transit_deadline_ = Instant::max();  // The end of the present MemberWait::transit.
+  // The end of the first frame's wait for a withheld group.
+  Instant group_deadline_ = Instant::max();
 };
 
 }  // namespace nimbara::gateway

@@ -42,7 +42,7 @@ void LoadReport::send_report(GatewayContext& context, bool is_leaving) const {
     name = name.substr(0, max_gateway_address_byte_count - suffix.size()) + suffix;
   }
   if (is_advertised) context.feeds.links.open_feed(directory_shard);
-  DelayRange delays{Duration::max()};  // Of the fastest shard.
+  DelayRange delays{Duration::max()};  // The delays of the fastest shard.
   for (const auto& [shard, feed] : context.feeds.links.get_feeds()) {
     delays =
         std::ranges::min(delays, context.load.delays.get_delays(shard), {}, &DelayRange::minimum);

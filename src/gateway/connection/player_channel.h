@@ -86,7 +86,7 @@ class PlayerChannel {
   std::size_t max_queued_byte_count_;
   Instant send_time_;
   Instant receive_time_;
-  Instant registration_time_;  // Of the next update of registration_.
+  Instant registration_time_;  // The time of the next update of registration_.
   Instant capacity_time_;      // When has_bandwidth was last true.
   RateLimiter bandwidth_;
   RoundTripMeter round_trips_;

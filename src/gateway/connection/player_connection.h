@@ -13,7 +13,7 @@ namespace nimbara::gateway {
 
 // What a client has presented on one connection, and its rate limits there.
 struct ClientState {
-  std::shared_ptr<const void> connection_token;  // Of SharedLimits.
+  std::shared_ptr<const void> connection_token;  // A token from SharedLimits.
   Instant accept_time;
   RateLimiter message_limiter;
   RateLimiter deactivation_limiter;

@@ -59,7 +59,7 @@ class SessionLogin {
   ObjectIndex verified_index_ = 0;
   std::shared_ptr<const proto::ObjectData> verified_data_;
   std::uint64_t verified_definition_change_count_ = 0;
-  std::uint64_t written_nonce_ = 0;  // Of the latest request.
+  std::uint64_t written_nonce_ = 0;  // The nonce of the latest request.
   bool is_logging_out_ = false;
   bool is_denied_while_online_ = false;
 };

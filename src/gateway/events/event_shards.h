@@ -26,7 +26,8 @@ class EventShards {
  private:
   struct FormerShard {
     Instant departure_time;
-    std::optional<LogIndex> end_index;  // Of its feed, once that has passed departure_time.
+    // The last index of its feed, once that has passed departure_time.
+    std::optional<LogIndex> end_index;
   };
 
   [[nodiscard]] bool check_completion(ShardId shard, FormerShard& former);

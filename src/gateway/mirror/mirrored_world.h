@@ -83,7 +83,7 @@ class MirroredWorld final : private MirrorObserver {
   std::uint64_t last_continuity_id_ = 0;
   // The shard of the update that is being applied. Absent for a snapshot, which omits states.
   std::optional<ShardId> incremental_shard_;
-  Slot update_slot_{};  // Of that update.
+  Slot update_slot_{};  // The slot of that update.
 };
 
 }  // namespace nimbara::gateway

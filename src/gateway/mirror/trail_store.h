@@ -38,8 +38,8 @@ class TrailStore {
   [[nodiscard]] Candidates find_candidates(ObjectId character, SaveTime time) const;
   struct Route {
     std::vector<Vector3> positions;
-    std::int64_t start_time_us = INT64_MAX;  // Of the earliest sample.
-    std::int64_t end_time_us = 0;            // Of the latest sample.
+    std::int64_t start_time_us = INT64_MAX;  // The time of the earliest sample.
+    std::int64_t end_time_us = 0;            // The time of the latest sample.
   };
   // Requires has_trail. Returns the positions since `start_time_us` that the log has.
   [[nodiscard]] Route get_route(ObjectId character, std::int64_t start_time_us) const;
@@ -61,7 +61,8 @@ class TrailStore {
     Instant request_time = Instant::min();
     Instant start_use_time = Instant::min();  // When a caller last needed the request's start.
     proto::TrailRequest request;              // For the stay that is fetched next.
-    std::optional<ShardId> pending_shard;     // Of that stay; absent when the trail is complete.
+    // The shard of that stay; absent when the trail is complete.
+    std::optional<ShardId> pending_shard;
     Instant resend_time = Instant::min();
     std::vector<Stay> stays;  // Latest first.
   };

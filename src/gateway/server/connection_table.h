@@ -114,7 +114,8 @@ class ConnectionTable {
   HashMap<ConnectionId, std::unique_ptr<Record>> records_;
   std::set<ConnectionId> character_requesters_;
   std::array<StateList, session_states.size() + 1> lists_;  // By ConnectionState.
-  std::optional<Instant> check_start_time_;                 // Of an interrupted check_sessions.
+  // The start of an interrupted check_sessions.
+  std::optional<Instant> check_start_time_;
 };
 
 }  // namespace nimbara::gateway

@@ -32,7 +32,7 @@ class ShutdownController {
 
   ConnectionTable& connections_;
   State state_ = State::serving;
-  Instant deadline_ = Instant::max();  // Of `draining` or `flushing`.
+  Instant deadline_ = Instant::max();  // The deadline of `draining` or `flushing`.
   std::size_t group_size_ = 0;
   bool is_revoked_ = false;
 };

@@ -26,10 +26,10 @@ struct ThreadReport {
   bool is_idle = false;  // It has no connection, and repeats no logout.
   ThreadLoad thread_load;
   std::size_t session_count = 0;
-  std::vector<std::uint64_t> area_keys;  // Of the sessions that have one.
+  std::vector<std::uint64_t> area_keys;  // The keys of the sessions that have one.
   LoadReport load;
   // Only the main thread receives these two from the log.
-  std::string directory;  // Of GatewayAdvisor.
+  std::string directory;  // The directory of GatewayAdvisor.
   level::LevelSet levels;
 };
 
@@ -56,7 +56,7 @@ struct ThreadPlan {
 
   std::vector<Thread> threads;  // Those after the threads of `areas` are starting or draining.
   ThreadAreas areas;
-  LoadReport load;  // Of all threads but the main one.
+  LoadReport load;  // The load of all threads but the main one.
   std::string directory;
   level::LevelSet levels;
 };

@@ -66,7 +66,7 @@ class LogMonitor {
   Instant receipt_time_;
   Instant confirmed_time_;
   Instant requested_time_;
-  Instant drained_time_;  // Of the latest poll without a new update.
+  Instant drained_time_;  // The time of the latest poll without a new update.
   Instant stable_time_;   // From this time on the answers count as uninterrupted.
 };
 

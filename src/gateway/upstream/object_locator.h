@@ -70,7 +70,7 @@ class ObjectLocator final : public MergedStore::Listener {
   std::map<ObjectId, Search> searches_;
   std::set<ObjectId> arrivals_;
   std::vector<ObjectId> unsettled_ids_;  // Sealed in the present update, and in no topic.
-  Instant now_;                          // Of the latest poll.
+  Instant now_;                          // The time of the latest poll.
   Instant search_time_ = Instant::max();
   Instant stall_check_time_;
   HashMap<ObjectId, Instant> stalled_request_times_;  // The next of each holder in a stalled shard.

@@ -31,10 +31,10 @@ struct ShardFeed : ShardLink {
 
   FeedSubscription subscription;
   LogMonitor monitor;
-  Instant reset_time;  // Of the latest update with is_reset.
+  Instant reset_time;  // The time of the latest update with is_reset.
   InputSchedule input_schedule;
   proto::ToReplica input_message;   // Collects inputs until ShardLinks::poll sends it.
-  std::size_t reference_count = 0;  // Of the topics that were added through ShardLinks.
+  std::size_t reference_count = 0;  // Counts the topics that were added through ShardLinks.
 };
 
 // Until the first definition the only shard is 0, which stands for the configured replicas. The
@@ -86,7 +86,7 @@ class ShardLinks {
   GatewayTiming timing_;
   Instant input_read_time_;
   bool has_definition_ = false;
-  // Of each link at its latest check_links.
+  // The index of each link at its latest check_links.
   std::map<ShardId, LogIndex> checked_indexes_;
   std::map<ShardId, Term> checked_terms_;
 };

@@ -92,7 +92,7 @@ class BaseLayer {
   void settle_loose_objects(const FrameScope& scope);
 
   TileTable& table_;
-  RoundNumber update_round_ = 0;   // Of the latest write_updates.
+  RoundNumber update_round_ = 0;   // The round of the latest write_updates.
   std::vector<ViewedTile> tiles_;  // By tile number.
   std::vector<std::uint32_t> unused_numbers_;
   boost::container::small_vector<NearTile, 12> near_tiles_;

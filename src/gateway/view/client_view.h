@@ -16,7 +16,7 @@ class ClientView {
       : policy_(policy), positions_(positions), base_layer_(world.get_tiles()) {}
 
   [[nodiscard]] std::size_t count_objects() const { return base_layer_.count_objects(); }
-  // Of the latest near set, in view units.
+  // Returns the radius of the latest near set, in view units.
   [[nodiscard]] float get_near_radius() const {
     return near_radius_ > 0 ? near_radius_ : policy_.near_radius;
   }
@@ -27,7 +27,7 @@ class ClientView {
                    const Object& viewer, proto::Frame& frame);
 
  private:
-  // Of the latest tile updates.
+  // The origin of the latest tile updates.
   struct UpdateOrigin {
     InstanceId instance{};
     Vector3 center;
@@ -52,7 +52,7 @@ class ClientView {
   Vector3 sent_center_;
   bool needs_viewpoint_ = true;  // With the next tile updates.
   float near_radius_ = 0;
-  std::uint32_t near_period_ = 0;      // Of the latest near set.
+  std::uint32_t near_period_ = 0;      // The period of the latest near set.
   std::vector<ObjectId> removed_ids_;  // WithheldObjects::removed_ids of the previous frame.
 };
 

@@ -31,8 +31,8 @@ class NearWriter {
   BaseLayer& base_layer_;
   static constexpr std::uint32_t no_tile = UINT32_MAX;
   std::uint32_t tile_number_ = no_tile;
-  TileEncoder::NearRows rows_;                // Of that tile.
-  std::optional<std::size_t> section_start_;  // Of its unfinished section.
+  TileEncoder::NearRows rows_;                // The rows of that tile.
+  std::optional<std::size_t> section_start_;  // The offset of its unfinished section.
 };
 
 }  // namespace nimbara::gateway

@@ -13,7 +13,7 @@ class PostureLayer {
                       std::string& bytes);
 
  private:
-  std::vector<std::uint64_t> versions_;  // Of the previous call's entries; ascending.
+  std::vector<std::uint64_t> versions_;  // The versions of the previous call's entries; ascending.
 };
 
 }  // namespace nimbara::gateway

@@ -42,7 +42,7 @@ class PostureTable {
   const MirroredWorld& world_;
   std::vector<EncodedPosture> latest_postures_;  // By ObjectIndex.
   std::uint64_t last_version_ = 0;
-  // Of the present round.
+  // The ranges of the present round.
   HashMap<const Tile*, EntryRange> ranges_;
   std::vector<Entry> entries_;
   ByteBuffer buffer_;

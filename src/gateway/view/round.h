@@ -30,9 +30,9 @@ struct Round {
   std::vector<AwaitedPartition> awaited_partitions;
   bool has_only_awaited_steps = false;  // No other batch has followed the slot's first early round.
 
-  // Of a notice round.
+  // These fields describe a notice round.
   std::vector<ObjectId> party_ids;   // Ascending.
-  std::vector<Pose> observed_poses;  // Of the parties; empty if only they get a notice.
+  std::vector<Pose> observed_poses;  // The poses of the parties; empty if only they get a notice.
 };
 
 }  // namespace nimbara::gateway

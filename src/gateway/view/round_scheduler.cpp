@@ -14,8 +14,8 @@ constexpr Duration step_timeout = 8ms;
 constexpr Duration slot_timeout = 30ms;
 // The wait for the last quarter of the partitions: about what a second round for them would cost.
 constexpr Duration straggler_timeout = 4ms;
-// Of a slot: how long a follow-up round collects batches, and when it must have ended, so that the
-// gateway is free to relay the last inputs for the next step.
+// Percentages of a slot: how long a follow-up round collects batches, and when it must have ended,
+// so that the gateway is free to relay the last inputs for the next step.
 constexpr int follow_up_delay_percent = 25;
 constexpr int follow_up_end_percent = 70;
 // Each early round encodes its tiles again, so it must save a noticeable wait.
@@ -23,7 +23,7 @@ constexpr Duration early_round_interval = 2ms;
 constexpr int max_early_round_count = 3;
 constexpr std::size_t max_due_slot_count = 4;
 constexpr Duration lagging_round_interval = 150ms;
-// Of a slot. With longer rounds, a lag is taken for the gateway's own.
+// A fraction of a slot. With longer rounds, a lag is taken for the gateway's own.
 constexpr double max_round_share = 0.3;
 // A partition that is further behind has failed, and no round waits for it.
 constexpr std::uint64_t max_expected_lag_slot_count = 2;

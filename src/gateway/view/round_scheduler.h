@@ -43,7 +43,7 @@ class RoundScheduler {
   // Returns whether the next round waits only for more steps of its slot.
   [[nodiscard]] bool has_unsent_steps() const { return !unsent_slots_.empty(); }
   [[nodiscard]] Slot get_slot() const { return highest_slot_; }
-  // Of the partition at `position`.
+  // Returns the clock rate of the partition at `position`.
   [[nodiscard]] std::uint32_t get_clock_rate_permille(ShardId shard, Vector3 position) const;
 
  private:
@@ -51,7 +51,7 @@ class RoundScheduler {
   struct PartitionProgress {
     Slot last_slot{};
     std::uint32_t clock_rate_permille = full_rate_permille;
-    std::optional<Slot> unsent_slot;  // Of the latest step or catch-up step.
+    std::optional<Slot> unsent_slot;  // The slot of the latest step or catch-up step.
     std::bitset<8> late_steps;        // Which of its latest steps were not worth a wait.
     bool is_awaited = false;
   };
@@ -65,7 +65,7 @@ class RoundScheduler {
   // The early rounds since the latest complete one.
   struct EarlyRounds {
     int count = 0;
-    Instant start_time;            // Of the latest.
+    Instant start_time;            // The start of the latest one.
     bool has_work = false;         // A step has arrived since then, and others are awaited.
     bool has_other_batch = false;  // A batch that was not awaited has followed the first.
   };
@@ -82,15 +82,16 @@ class RoundScheduler {
   std::map<ShardId, ShardProgress> shards_;
   Slot highest_slot_{};
   Slot published_slot_{};
-  std::vector<Slot> unsent_slots_;     // Distinct.
-  std::vector<Slot> postponed_slots_;  // Of the late steps that started no round; distinct.
+  std::vector<Slot> unsent_slots_;  // Distinct.
+  // The slots of the late steps that started no round; distinct.
+  std::vector<Slot> postponed_slots_;
   // Meaningful while unsent_slots_ has an element.
   Instant first_step_time_;
   Instant step_deadline_ = Instant::max();
   std::optional<Instant> quorum_time_;           // Since then, most awaited steps have arrived.
   Instant follow_up_deadline_ = Instant::max();  // For catch-up steps and overdue actions.
-  Instant round_time_;                           // Of the latest round.
-  // Of the latest round that was full or had a new slot.
+  Instant round_time_;                           // The time of the latest round.
+  // The time of the latest round that was full or had a new slot.
   Instant main_round_time_;
   Duration main_round_duration_{};
   EarlyRounds early_;

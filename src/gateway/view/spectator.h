@@ -17,7 +17,7 @@ class Spectator {
 
  private:
   MirroredWorld& world_;
-  std::shared_ptr<const proto::ObjectData> source_;  // Of target_.
+  std::shared_ptr<const proto::ObjectData> source_;  // The source of target_.
   ObjectId target_{};
   TopicSet topic_;
 };

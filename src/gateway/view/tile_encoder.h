@@ -82,7 +82,7 @@ class TileEncoder {
     std::optional<std::size_t> first_near_row;
     std::optional<ByteRange> removals;
     std::optional<std::uint32_t>
-        empty_base_index;  // Of the entry that leads to this snapshot from nothing.
+        empty_base_index;  // The index of the entry that leads to this snapshot from nothing.
   };
 
   // Returns false if no other view can use what is encoded for `base`.

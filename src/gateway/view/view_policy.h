@@ -17,7 +17,7 @@ struct ViewPolicy {
   explicit ViewPolicy(const proto::WorldDefinition& definition);
 
   std::uint64_t definition_version = 0;  // Counted by the gateway; a client's definition has none.
-  Rectangle bounds;                      // Of the world, in quanta.
+  Rectangle bounds;                      // The bounds of the world, in quanta.
   Duration slot_duration = 50ms;
   float near_radius = 0;
   // Added to the near set's radius: objects of another partition may be one step ahead or behind.

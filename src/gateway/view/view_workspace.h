@@ -33,13 +33,14 @@ struct ViewWorkspace {
   TileEncoder encoder;
   NearSelector near_selector;
   PostureTable postures{world};
-  std::uint32_t period = 0;  // Of the latest changes.
+  std::uint32_t period = 0;  // The period of the latest changes.
   std::vector<DividedLink> divided_links;
   std::vector<ObjectIndex> departed_roots;  // Without a source, and in the tile of some view.
 
-  // Of the frame that is being written.
+  // The number of the frame that is being written.
   std::uint64_t frame_number = 0;
-  std::vector<std::uint64_t> group_frame_numbers;  // Of the latest frame that has each group.
+  // The number of the latest frame that has each group.
+  std::vector<std::uint64_t> group_frame_numbers;
   ByteBuffer output;
   std::vector<Tile*> tiles;
   std::vector<std::uint32_t> tile_numbers;

@@ -41,7 +41,7 @@ class KeyDirectory {
   RecordProposer& proposer_;
   std::map<RequestKey, std::set<Requester>> requesters_;
   std::map<RequestKey, proto::KeyAnswer> unobserved_answers_;
-  LogIndex proposed_index_{};                // Of the latest ObserveShard.
+  LogIndex proposed_index_{};                // The index of the latest ObserveShard.
   HashSet<std::uint64_t> contested_claims_;  // An index of TransferState::contested_key_claims.
   std::uint64_t last_contested_claim_ = 0;
 };

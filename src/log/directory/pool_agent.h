@@ -65,8 +65,9 @@ class PoolAgent {
   std::map<std::uint64_t, WaitingNode> waiting_nodes_;  // By nonce.
   std::set<ConnectionId> movable_connections_;
   std::vector<std::uint64_t> arrived_nonces_;
-  std::map<ShardId, ConnectionId> leader_connections_;  // Of each shard's latest request.
-  Instant attach_deadline_;                             // For the nodes of the previous leader.
+  // The connection of each shard's latest request.
+  std::map<ShardId, ConnectionId> leader_connections_;
+  Instant attach_deadline_;  // For the nodes of the previous leader.
   std::uint32_t reported_node_count_ = 0;
   Instant next_check_time_;
   Instant next_report_time_;

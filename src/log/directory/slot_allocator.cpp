@@ -18,8 +18,9 @@ namespace {
 // A client whose gateway has failed together with the leader has reached another one by then.
 constexpr Duration collection_duration = 5s;
 constexpr Duration query_interval = 100ms;
-constexpr Duration slot_query_interval = 2s;  // Of one slot.
-constexpr int max_slice_size = 1'024;         // Of the slots in a query, and the grants in a poll.
+constexpr Duration slot_query_interval = 2s;  // Applies to one slot.
+// Limits the slots in a query, and the grants in a poll.
+constexpr int max_slice_size = 1'024;
 constexpr std::size_t max_queue_length = 200'000;
 
 void write_slot(ObjectId character, std::uint64_t ticket, proto::PlayerSlot& slot) {

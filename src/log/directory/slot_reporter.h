@@ -29,7 +29,8 @@ class SlotReporter {
   InputRouter& router_;
   SlotAllocator& allocator_;
   proto::SlotReport report_;
-  std::vector<ObjectId> unreported_characters_;  // Of the current pass over the online ones.
+  // The remainder of the current pass over the online ones.
+  std::vector<ObjectId> unreported_characters_;
   Instant report_time_;
 };
 

@@ -35,7 +35,7 @@ class DefinitionSync {
   RecordProposer& proposer_;
   ChunkCopier chunks_{authority_, links_, proposer_};
   bool is_change_pending_ = false;
-  std::uint64_t refused_version_ = 0;  // Of the latest logged refusal.
+  std::uint64_t refused_version_ = 0;  // The version of the latest logged refusal.
   Instant next_report_time_;
   std::map<ShardId, ConnectionId> unanswered_reports_;  // On shard 0.
 };

@@ -44,9 +44,9 @@ class ObjectSearcher {
     proto::ExistenceQuery query;
     Instant start_time;
     Instant query_time;
-    Absences absences;  // Of the current round.
+    Absences absences;  // The absences of the current round.
     Absences previous_absences;
-    std::map<ShardId, LogIndex> answer_indexes;  // Of the other shards.
+    std::map<ShardId, LogIndex> answer_indexes;  // The indexes of the other shards.
     std::optional<SearchResult> result;
     bool is_used = true;
   };

@@ -29,7 +29,7 @@ class OutboxSender {
   struct Destination {
     // In the order of sealing, so that a message does not arrive before its target.
     std::deque<EntryKey> unsent_entries;
-    std::deque<std::size_t> unacknowledged_byte_counts;  // Of each import in flight.
+    std::deque<std::size_t> unacknowledged_byte_counts;  // The size of each import in flight.
     std::optional<proto::Release> release;               // Acknowledged, and not proposed yet.
     Instant next_release_time;
     Instant next_group_scan_time;

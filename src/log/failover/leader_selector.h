@@ -40,8 +40,8 @@ class LeaderSelector {
     std::optional<proto::SlowMachine> description;  // While it is slow.
     Instant min_description_end_time;
     StarvationDetector starvation;
-    Instant late_report_time;  // Of the latest report above max_successor_lateness.
-    Instant first_wait_time;   // Of the waits that `starvation` still counts.
+    Instant late_report_time;  // The time of the latest report above max_successor_lateness.
+    Instant first_wait_time;   // The start of the waits that `starvation` still counts.
     Duration excess_distance{};
     Instant near_time;  // When no voter was last clearly nearer.
   };
@@ -71,7 +71,7 @@ class LeaderSelector {
   proto::LinkProbe report_;
   Instant comparison_time_;
   raft::Status compared_status_;  // At the previous comparison.
-  // Of the fastest voter's delay, smoothed.
+  // The mean of the fastest voter's delay, smoothed.
   std::optional<Duration> best_delay_mean_;
   Duration best_delay_deviation_{};
   Term transfer_term_{};
@@ -80,7 +80,8 @@ class LeaderSelector {
   Backoff candidacy_backoff_{1min, 1h, 10min};
   Backoff starvation_backoff_ = make_starvation_backoff();
   RotationDetector rotation_;
-  Term starved_term_{};  // Of the latest leader that this replica has suspected for starvation.
+  // The term of the latest leader that this replica has suspected for starvation.
+  Term starved_term_{};
 };
 
 }  // namespace nimbara

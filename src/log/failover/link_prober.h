@@ -40,10 +40,11 @@ class LinkProber {
   LatenessMonitor monitor_;
   std::map<std::string, Link> links_;
   Instant probe_time_;
-  Instant stall_expiry_time_;    // Of the last stall that this replica has seen.
-  Instant request_expiry_time_;  // Of the last LinkProbe.needs_high_rate.
+  Instant stall_expiry_time_;    // The expiry of the last stall that this replica has seen.
+  Instant request_expiry_time_;  // The expiry of the last LinkProbe.needs_high_rate.
   bool has_just_sent_ = false;
-  DelayWindow send_work_;  // Of the polls that sent probes, which are written after that work.
+  // The work of the polls that sent probes, which are written after that work.
+  DelayWindow send_work_;
 };
 
 }  // namespace nimbara

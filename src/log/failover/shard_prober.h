@@ -91,7 +91,7 @@ class ShardProber {
   std::optional<ProbeResult> result_;
   MissingPeers probed_peers_;  // The reason for the latest round.
   Instant next_round_time_;
-  std::optional<Instant> request_time_;  // Of the latest handle_request.
+  std::optional<Instant> request_time_;  // The time of the latest handle_request.
   bool has_late_presence_ = false;
   std::map<ShardId, StoredPing> pings_;
 };

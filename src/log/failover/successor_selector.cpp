@@ -18,7 +18,7 @@ constexpr int min_stalled_round_count = 4;
 struct Rank {
   int missing_role_count = 0;
   std::size_t broken_link_count = 0;  // To other shards' leaders, in either direction.
-  int unreached_shard_count = 0;      // Of which the member reaches no replica.
+  int unreached_shard_count = 0;      // Counts the shards of which the member reaches no replica.
   int failed_dialler_count = 0;       // Shards that can't dial the member.
   auto operator<=>(const Rank&) const = default;
 };

@@ -52,7 +52,7 @@ class Feed {
     bool needs_definition = true;  // A node gets it with its session instead.
     // The queue limit excludes it: the largest snapshot from the latest reset on.
     std::size_t snapshot_byte_count = 0;
-    std::optional<EventCursors> event_cursors;  // Of a gateway.
+    std::optional<EventCursors> event_cursors;  // The cursors of a gateway.
   };
 
   // Sends whichever answers and reset the subscriber can get now.
@@ -97,7 +97,8 @@ class Feed {
   ObjectEncoder encoder_;
   std::map<ConnectionId, Subscriber> subscribers_;
   HolderRelease released_holders_;
-  std::optional<TopicContents> reset_contents_;  // Of the reset request that is being handled.
+  // The contents of the reset request that is being handled.
+  std::optional<TopicContents> reset_contents_;
   bool has_new_resumption_ = false;
 };
 

@@ -9,7 +9,7 @@
 
 namespace nimbara::shard {
 
-inline constexpr Duration feed_history_retention = 1s;  // Of world time, without outages.
+inline constexpr Duration feed_history_retention = 1s;  // Measured in world time, without outages.
 inline constexpr std::size_t max_feed_history_byte_count = std::size_t{32} << 20U;
 
 class FeedHistory {

@@ -32,7 +32,8 @@ struct FeedProgress {
   EventUpdate events;
   FineHolderChanges fine_holders;
   std::shared_ptr<const FeedEntry> entry;  // Null unless a record was applied.
-  PoseList holder_steps;                   // Of those roots; `entry` has them only in slices.
+  // The steps of those roots; `entry` has them only in slices.
+  PoseList holder_steps;
 };
 
 // Subscribers get an update in each slot only while the apply thread runs.
@@ -56,8 +57,9 @@ struct SubscriptionRequest {
   ConnectionId connection{};
   Role role = Role::player;
   std::shared_ptr<SharedConnection> channel;
-  proto::Subscribe subscribe;             // Its topics are valid.
-  std::optional<TopicContents> contents;  // Of its topics if they are small, to save a CopyRequest.
+  proto::Subscribe subscribe;  // Its topics are valid.
+  // The contents of its topics if they are small, to save a CopyRequest.
+  std::optional<TopicContents> contents;
 };
 
 // A message that must follow the updates up to its state. A subscriber that is behind gets none.

@@ -26,7 +26,8 @@ class FollowedRoots {
 
   const ObjectStore& store_;
   HashMap<ObjectId, std::size_t> reference_counts_;
-  std::map<ObjectId, Cell> fine_cells_;  // Of the followed roots that have only LAYER_FINE.
+  // The cells of the followed roots that have only LAYER_FINE.
+  std::map<ObjectId, Cell> fine_cells_;
   FineHolderChanges changes_;
 };
 

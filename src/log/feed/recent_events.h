@@ -29,7 +29,7 @@ class RecentEvents {
   const Authority& authority_;
   EventWindowSet windows_;
   std::vector<proto::EventBatch> new_batches_;
-  std::int64_t world_time_us_ = 0;  // Of the previous record, as is wall_time_us_.
+  std::int64_t world_time_us_ = 0;  // The time of the previous record, as is wall_time_us_.
   std::int64_t wall_time_us_ = 0;
 };
 

@@ -32,7 +32,8 @@ class TopicCopier {
   struct Job {
     ConnectionId connection{};
     std::vector<Topic> topics;
-    std::optional<std::size_t> unadmitted_object_count;  // Of a reset, until pacer_ admits it.
+    // The size of a reset, until pacer_ admits it.
+    std::optional<std::size_t> unadmitted_object_count;
   };
 
   // Takes the part's topics from the end of job.topics.

@@ -42,7 +42,8 @@ class DormantWaker {
  private:
   const Authority& authority_;
   RecordProposer& proposer_;
-  HashMap<ObjectId, std::size_t> waking_byte_counts_;  // Of the group of each unapplied Wake.
+  // The size of the group of each unapplied Wake.
+  HashMap<ObjectId, std::size_t> waking_byte_counts_;
   std::size_t total_waking_byte_count_ = 0;
   std::size_t wakeable_byte_count_ = 0;
   std::set<ObjectId> deferred_targets_;  // They have messages, and wait for capacity.

@@ -71,7 +71,8 @@ class InputRouter {
   // One element for each handoff that is proposed and not applied; never empty.
   std::map<SessionId, std::deque<std::vector<proto::Input>>> returned_inputs_;
   std::map<ObjectId, ImportedCharacter> imported_characters_;  // Until their first relayed input.
-  HashMap<ObjectId, proto::Input> waiting_logins_;  // Of characters whose Wake is in flight.
+  // The logins of characters whose Wake is in flight.
+  HashMap<ObjectId, proto::Input> waiting_logins_;
 };
 
 }  // namespace nimbara::shard

@@ -77,11 +77,13 @@ class SessionTable {
   PeerTable& peers_;
   RecordProposer& proposer_;
   std::map<ConnectionId, SessionId> sessions_;
-  std::map<SessionId, ConnectionId> connections_;  // Of open sessions only.
+  std::map<SessionId, ConnectionId> connections_;  // The connections of open sessions only.
   std::map<ConnectionId, std::uint64_t> opening_nonces_;
-  std::map<SessionId, GrantQueue> grant_queues_;            // Of attached sessions; never empty.
-  HashMap<SessionId, Sequence> unreported_sequences_;       // Of attached sessions.
-  HashMap<ConnectionId, std::size_t> partial_byte_counts_;  // Of attached connections.
+  // The queues of attached sessions; never empty.
+  std::map<SessionId, GrantQueue> grant_queues_;
+  HashMap<SessionId, Sequence> unreported_sequences_;  // The sequences of attached sessions.
+  // The byte counts of attached connections.
+  HashMap<ConnectionId, std::size_t> partial_byte_counts_;
   std::vector<SessionId> new_attachments_;
   std::vector<SessionId> attachment_changes_;
   proto::GrowthRestrictions restrictions_;

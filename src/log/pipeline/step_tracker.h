@@ -33,7 +33,7 @@ class StepTracker {
 
  private:
   struct PartitionSteps {
-    std::uint64_t slot = 0;        // Of the latest BATCH_STEP.
+    std::uint64_t slot = 0;        // The slot of the latest BATCH_STEP.
     std::uint64_t early_slot = 0;  // Both of the latest BATCH_EARLY_STEP.
     Tick early_tick{};
   };

@@ -19,13 +19,13 @@ class IndexScan {
  private:
   const ObjectStore& store_;
   std::uint64_t definition_version_;
-  std::set<std::string, std::less<>> type_names_;  // Of the incomplete indexes.
+  std::set<std::string, std::less<>> type_names_;  // The types of the incomplete indexes.
   std::vector<ObjectId> remaining_live_ids_;
   PackedGroupList groups_;
   std::vector<std::string_view> remaining_groups_ = groups_.collect_groups();
   RecordTable records_;
   ObjectId next_record_id_{};
-  // Of the roots, each dormant group counting as one.
+  // The number of the roots, each dormant group counting as one.
   std::size_t total_count_ = 0;
   std::size_t examined_record_count_ = 0;
 };

@@ -53,7 +53,7 @@ class InputQueues {
   std::size_t max_unsent_byte_count_;
   StepSchedule schedule_;
   HashMap<ObjectId, SessionId> routes_;
-  HashMap<SessionId, OwnerLink> links_;  // Of the attached sessions.
+  HashMap<SessionId, OwnerLink> links_;  // The links of the attached sessions.
   std::map<SessionId, Queue> queues_;
 };
 

@@ -59,8 +59,9 @@ class ReplicaPeers {
   struct Connection {
     Link link;                                  // Empty for an accepted one, until its hello.
     std::optional<Instant> handshake_deadline;  // Absent after the handshake.
-    std::optional<PeerIdentity> accepted_peer;  // Of an accepted one, until its first message.
-    std::uint64_t incarnation = 0;              // From its hello.
+    // The identity of an accepted one, until its first message.
+    std::optional<PeerIdentity> accepted_peer;
+    std::uint64_t incarnation = 0;  // From its hello.
     bool is_awaiting_check = false;
     std::size_t partial_byte_count = 0;  // At the latest poll.
   };
@@ -69,7 +70,8 @@ class ReplicaPeers {
     ConnectionId dialled_connection{};      // Until its handshake ends.
     Instant next_dial_time;
     std::optional<Instant> silence_deadline;  // Set by a send, and cleared by any input.
-    std::optional<Instant> busy_start_time;   // Of the first busy notice since any other message.
+    // The time of the first busy notice since any other message.
+    std::optional<Instant> busy_start_time;
   };
 
   [[nodiscard]] std::string find_hello_error(const proto::ReplicaHello& hello,
@@ -108,7 +110,7 @@ class ReplicaPeers {
   std::vector<std::pair<Link, Duration>> busy_notices_;  // Since the last poll, with their waits.
   Instant next_poll_time_;
   BusyReporter* busy_reporter_ = dynamic_cast<BusyReporter*>(&environment_);
-  Instant busy_schedule_time_;  // Of the latest schedule_busy_report.
+  Instant busy_schedule_time_;  // The time of the latest schedule_busy_report.
 };
 
 }  // namespace nimbara

@@ -15,7 +15,7 @@ struct StageStop {};  // Ends the work of one leadership.
 
 struct StagePong {
   Instant time;
-  Duration cpu_time{};  // Of the stage's thread.
+  Duration cpu_time{};  // The CPU time of the stage's thread.
 };
 struct StageStopped {};  // The stage sends peers nothing more of that leadership.
 

@@ -29,7 +29,8 @@ constexpr Duration history_order_timeout = 2s;    // A running console commits e
 constexpr Duration console_lock_timeout =
     2s;  // A console excludes readers only as it starts or stops.
 constexpr Duration cursor_removal_timeout = 2s;
-constexpr Duration max_silent_duration = 10s;  // Of a shard, beyond the increment interval.
+// Limits the silence of a shard, beyond the increment interval.
+constexpr Duration max_silent_duration = 10s;
 constexpr int first_retry_interval_count = 6;  // Increment intervals after a failed history copy.
 // The removal of a cursor that does not exist is a record without an effect.
 constexpr auto barrier_reader_name = "backup barrier";
@@ -107,7 +108,7 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
   };
   struct ShardProgress {
     std::int64_t latest_time_us = 0;
-    Instant receipt_time;  // Of that record.
+    Instant receipt_time;  // The arrival of that record.
   };
 
   history::CityFollower& get_follower() override { return follower_; }
@@ -428,7 +429,7 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
   Environment& environment_;
   const BackupOptions& options_;
   storage::Path output_;
-  std::string reader_name_;  // Of the cursor that keeps the entries after the last file.
+  std::string reader_name_;  // The name of the cursor that keeps the entries after the last file.
   storage::PosixFileSystem file_system_;
   std::unique_ptr<storage::DirectoryLock> lock_;
   history::CityState state_;
@@ -436,7 +437,7 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
   ConsoleExporter console_;
   bool has_console_copy_ = false;       // In the latest file.
   bool expects_console_copy_ = false;   // An earlier file had one.
-  std::int64_t last_operation_id_ = 0;  // Of the console, when full_ got its states.
+  std::int64_t last_operation_id_ = 0;  // The last id of the console, when full_ got its states.
   Phase phase_{};
   Instant phase_time_;
   std::unique_ptr<OpenFile> full_;

@@ -17,7 +17,7 @@ struct ContinuousOptions {
 };
 
 struct BackupOptions {
-  std::vector<std::string> replica_addresses;  // Of shard 0.
+  std::vector<std::string> replica_addresses;  // The replicas of shard 0.
   net::Credentials credentials;                // An administrator's.
   std::filesystem::path history_database;      // Included whenever that file exists.
   std::filesystem::path console_database;      // Likewise.
@@ -25,7 +25,7 @@ struct BackupOptions {
   bool omits_history = false;          // Saves only the sequences of its new entries.
   std::filesystem::path output;        // A new file, or a directory if `continuous`.
   std::optional<ContinuousOptions> continuous;
-  Duration timeout = 60s;  // Of each wait for the cluster, unless `continuous`.
+  Duration timeout = 60s;  // The timeout of each wait for the cluster, unless `continuous`.
 };
 
 // Returns the time up to which it has saved the records of every shard. A continuous backup returns

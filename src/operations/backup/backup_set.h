@@ -12,7 +12,8 @@ namespace nimbara::backup {
 struct BackupChain {
   std::vector<BackupReader> files;  // A full file, then files that each continue the previous one.
   std::string error;  // Why the next file does not continue it, if one exists and is not full.
-  std::vector<std::string> skipped_errors;   // Of the damaged files that the chain does not need.
+  // The errors of the damaged files that the chain does not need.
+  std::vector<std::string> skipped_errors;
   std::vector<BackupReader> detached_files;  // Later increments that continue a missing file.
 };
 

@@ -301,7 +301,7 @@ void ConsoleImporter::import_nearest_copy(const std::vector<BackupChain>& chains
   const BackupReader cut_file = *last_file_;
   bool is_current = last_copy_file_ && last_copy_file_->get_path() == cut_file.get_path();
   import_earlier_copy(chains, cut_file);
-  std::vector<std::span<const BackupReader>> earlier_prefixes;  // Of the chains.
+  std::vector<std::span<const BackupReader>> earlier_prefixes;  // The prefixes of the chains.
   for (const BackupChain& chain : chains) {
     for (const BackupReader& file : chain.files) {
       if (!is_same_cluster(file, cut_file.get_manifest())) break;

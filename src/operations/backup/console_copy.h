@@ -57,7 +57,7 @@ class ConsoleExporter {
   storage::Path temporary_path_;
   Duration lock_timeout_;
   std::optional<FinalOperation> final_operation_;
-  std::string service_account_;  // Of the last copy.
+  std::string service_account_;  // The account of the last copy.
   bool has_failed_ = false;      // The last export.
   bool is_first_file_ = true;
 };
@@ -97,7 +97,7 @@ class ConsoleImporter {
   // If the last finished file lacks the database, imports its first later copy in `chains`, or else
   // its last earlier one. Warns if that is outdated, or has replaced another database.
   void import_nearest_copy(const std::vector<BackupChain>& chains);
-  // Of the imported database, as BackupManifest.console_account.
+  // Returns the account of the imported database, as BackupManifest.console_account.
   [[nodiscard]] std::string read_console_account() const;
 
   // Gives each operation whose action is not in `state` the result ROLLED_BACK, and frees its key.

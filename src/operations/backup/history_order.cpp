@@ -93,7 +93,7 @@ bool OrderExporter::read_database(const std::function<void(Database&)>& read) co
     read(database);
     return true;
   } catch (const storage::IoError&) {
-    throw;  // Of the backup file.
+    throw;  // The error concerns the backup file.
   } catch (const std::runtime_error& error) {
     spdlog::error("{}; the backup continues without the history's sequences", error.what());
     return false;

@@ -16,7 +16,7 @@ using Members = std::vector<Member>;
 
 // Both lists are oldest first.
 struct ClusterFiles {
-  std::uint64_t log_id = 0;  // Of shard 0.
+  std::uint64_t log_id = 0;  // The log id of shard 0.
   std::vector<const BackupChain*> chains;
   std::vector<const BackupReader*> files;  // Also those that continue no chain.
 };
@@ -62,7 +62,7 @@ using AccessReader = std::function<AccessTable(const history::CityState&)>;
 
 struct AccessSnapshot {
   AccessTable table;
-  std::int64_t time_us = 0;  // Of the chain's latest record.
+  std::int64_t time_us = 0;  // The time of the chain's latest record.
 };
 
 // Returns the accounts' access at the end of the first readable chain, or at its full file.

@@ -15,7 +15,7 @@ namespace nimbara::backup {
 struct MemberChanges {
   std::vector<std::string> revoked_names;
   std::vector<std::string>
-      narrowed_names;  // Of the integrations that have lost a part of the scope.
+      narrowed_names;  // The names of the integrations that have lost a part of the scope.
 };
 
 // In both, `cut` is a manifest of the restored chain.

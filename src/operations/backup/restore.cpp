@@ -99,7 +99,7 @@ std::string make_restored_state(const history::CityState::Shard& shard, const Au
     const std::vector<std::string>& replicas = addresses.at(district.shard());
     district.mutable_replica_addresses()->Assign(replicas.begin(), replicas.end());
   }
-  state.clear_revoked_credentials();  // Of the former certificate authority.
+  state.clear_revoked_credentials();  // They belong to the former certificate authority.
   // The new log's terms start again, and its first forced recovery must be recognized.
   if (has_recovery_between(0, state.lineage().leader_term()))
     state.mutable_lineage()->set_leader_term(1);

@@ -35,7 +35,7 @@ struct RestoreOptions {
 struct RestoreResult {
   std::vector<LogIndex> indexes;    // The cut, by shard.
   std::int64_t time_us = 0;         // The cut has the records of every shard up to it.
-  std::int64_t latest_time_us = 0;  // Of its latest record.
+  std::int64_t latest_time_us = 0;  // The time of its latest record.
   std::size_t history_gap_count = 0;
   std::size_t erased_character_count = 0;
   AccessRestrictions later_restrictions;  // Between RestoreOptions::time_us and the backup's end.

@@ -24,7 +24,7 @@ using nlohmann::json;
 using ShardStatus = history::ServiceStatus::Shard;
 
 constexpr std::uint64_t max_lag_entry_count = 1'000;
-constexpr std::size_t max_scanned_record_count = 100'000;  // Of each shard.
+constexpr std::size_t max_scanned_record_count = 100'000;  // Applies to each shard.
 constexpr Duration reachability_poll_interval = 50ms;
 constexpr Duration shard_probe_interval = 1s;
 constexpr Duration catch_up_timeout = 2s;  // Covers the reader's switch from a hung replica.

@@ -26,7 +26,7 @@ class CityReader {
   [[nodiscard]] proto::WorldDefinition get_definition() const;
   // By shard, with those that the console was started with.
   [[nodiscard]] std::vector<std::vector<std::string>> list_replica_addresses() const;
-  // Of an unreachable shard, it lists the last known ones, or none if the console has started
+  // For an unreachable shard, it lists the last known ones, or none if the console has started
   // since.
   [[nodiscard]] std::vector<Object> list_online_players() const;
   // Returns the visible roots within `radius_m` of `center`.

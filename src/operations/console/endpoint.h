@@ -28,7 +28,7 @@ struct ApiRequest {
   std::string command;
   nlohmann::json arguments;  // Checked, with the defaults.
   std::optional<std::string> idempotency_key;
-  Instant deadline;  // Of all waits of an action together.
+  Instant deadline;  // The deadline of all waits of an action together.
 };
 
 struct Endpoint {

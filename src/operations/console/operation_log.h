@@ -30,7 +30,7 @@ struct Operation {
   std::string arguments;  // Canonical JSON.
   std::optional<std::string> idempotency_key;
 
-  // Of an action of the service character; otherwise `actor` is 0.
+  // These identify an action of the service character; otherwise `actor` is 0.
   ObjectId actor{};
   std::uint64_t action_sequence = 0;
   proto::Action action;
@@ -46,7 +46,7 @@ void to_json(nlohmann::json& json, const Operation& operation);
 // Actions that the service character has applied and the database lacks, because it is an older
 // copy. Their idempotency keys are lost.
 struct OperationGap {
-  std::int64_t id = 0;  // Of the operation that records the gap.
+  std::int64_t id = 0;  // The id of the operation that records the gap.
   std::uint64_t action_count = 0;
 };
 

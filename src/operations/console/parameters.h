@@ -20,7 +20,7 @@ struct Parameter {
   std::string name;
   Type type = Type::text;
   std::string description;
-  double minimum = 0;  // Of a number, or of a text's size in bytes, as is `maximum`.
+  double minimum = 0;  // The bound of a number, or of a text's size in bytes, as is `maximum`.
   double maximum = 0;
   bool is_required = true;
   nlohmann::json default_value;  // Null for none.
@@ -38,7 +38,7 @@ struct Parameter {
 [[nodiscard]] Parameter make_object_name(std::string name, const std::string& description);
 [[nodiscard]] Parameter make_coordinate(const std::string& name);
 [[nodiscard]] Parameter make_instance();
-// Of a history entry or an operation.
+// Accepts the sequence of a history entry or an operation.
 [[nodiscard]] Parameter make_sequence(std::string name, std::string description);
 
 void to_json(nlohmann::json& json, const Parameter& parameter);

@@ -13,7 +13,7 @@ struct ReturnSource {
 
   proto::Object root;
   std::optional<proto::Object> item;    // Absent for cash.
-  std::vector<proto::Object> contents;  // Of the item.
+  std::vector<proto::Object> contents;  // The contents of the item.
   std::int64_t count = 0;               // Units or cash.
   // What moves of the item and its contents; the rest stays with `root`. If absent, all moves.
   std::optional<MovedGoods> moved_goods;

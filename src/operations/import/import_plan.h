@@ -16,7 +16,7 @@ using RequestSender = std::function<proto::FromReplica(proto::ToReplica)>;
 struct ImportPlan {
   struct Character {
     std::string unique_key;
-    ObjectId first_character{};  // Of its account; 0 for that character itself.
+    ObjectId first_character{};  // The first character of its account; 0 for that character itself.
   };
 
   std::vector<std::size_t> new_row_indexes;         // The rows that are not created, ascending.

@@ -14,7 +14,7 @@ struct ImportOptions {
 
 struct ImportTotals {
   std::size_t skipped_row_count = 0;  // An earlier import has created them.
-  // Of the other rows:
+  // These count the other rows:
   std::size_t character_count = 0;
   std::size_t other_root_count = 0;
   std::size_t stack_count = 0;

@@ -43,7 +43,7 @@ class RowReader {
   HashMap<std::string, Origin> origins_;                   // By row key.
   HashMap<std::string, std::uint32_t> reference_indexes_;  // By row key.
   std::vector<world::Mistake> mistakes_;
-  // Of the row that is being read.
+  // These describe the row that is being read.
   Origin origin_;
   bool has_references_ = false;
 };

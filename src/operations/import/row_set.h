@@ -30,7 +30,7 @@ struct Row {
 };
 
 struct Reference {
-  Origin origin;  // Of its first use.
+  Origin origin;  // The origin of its first use.
   std::string row_key;
   std::string description;  // As in `character "17"`.
 };
@@ -47,8 +47,8 @@ struct RowSet {
   std::vector<std::string> file_names;
   std::deque<Row> rows;
   std::deque<Reference> references;
-  std::vector<RowName> accounts;     // Of the characters, in the order of the rows.
-  std::vector<RowName> unique_keys;  // Of the other roots, and of items.
+  std::vector<RowName> accounts;     // The accounts of the characters, in the order of the rows.
+  std::vector<RowName> unique_keys;  // The keys of the other roots, and of items.
 
   [[nodiscard]] world::Mistake make_mistake(Origin origin, std::string cause) const {
     return {file_names[origin.file_index], origin.line, std::move(cause)};

@@ -35,7 +35,7 @@ class MapSite {
   StatusSource fetch_status_;
   Instant expiry_time_ = Instant::min();
   std::optional<proto::Status> status_;
-  std::string snapshot_;  // Of status_; empty until it is requested.
+  std::string snapshot_;  // The encoding of status_; empty until it is requested.
 };
 
 }  // namespace nimbara

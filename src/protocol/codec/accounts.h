@@ -9,7 +9,8 @@
 namespace nimbara {
 
 inline constexpr std::string_view account_key_prefix = "account:";
-inline constexpr std::string_view guest_account_prefix = "guest:";  // Of the play page.
+// Marks the accounts of the play page.
+inline constexpr std::string_view guest_account_prefix = "guest:";
 // Only a token with the claim `service` may log in to an account with this prefix.
 inline constexpr std::string_view console_account_prefix = "console:";
 

@@ -61,7 +61,7 @@ class EventWindow {
   [[nodiscard]] LogIndex get_dropped_index() const { return dropped_index_; }
   // No missing event was saved after it.
   [[nodiscard]] Duration get_dropped_time() const { return dropped_time_; }
-  // Of the latest event or gap.
+  // Returns the index of the latest event or gap.
   [[nodiscard]] LogIndex get_last_index() const { return last_index_; }
 
  private:

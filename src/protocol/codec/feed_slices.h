@@ -53,7 +53,7 @@ class FeedSliceReader {
  private:
   struct RowList {
     std::vector<FeedSlice::Row> rows;
-    std::uint64_t update_number = 0;  // Of its latest slice.
+    std::uint64_t update_number = 0;  // The update of its latest slice.
     std::uint8_t version = 0;
   };
 

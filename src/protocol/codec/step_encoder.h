@@ -49,7 +49,7 @@ class StepEncoder {
   static constexpr std::uint32_t no_move = UINT32_MAX;
 
   struct RowState {
-    std::uint16_t step_number = 0;  // Of the latest step of its list that had the row.
+    std::uint16_t step_number = 0;  // The number of the latest step of its list that had the row.
     bool is_entering = false;
   };
   struct Row {

@@ -10,7 +10,8 @@
 namespace nimbara {
 
 inline constexpr std::uint32_t max_view_tile_count = 1U << 18U;
-inline constexpr std::uint32_t max_view_element_count = 1U << 22U;  // Of all tiles together.
+// Applies to all tiles together.
+inline constexpr std::uint32_t max_view_element_count = 1U << 22U;
 
 enum class SectionType : std::uint8_t {
   tile_update,
@@ -62,7 +63,7 @@ struct Viewpoint {
 void append_viewpoint(const Viewpoint& viewpoint, ByteBuffer& output);
 [[nodiscard]] Viewpoint read_viewpoint(VarintReader& reader);
 
-// Of the tick, the move sequence and the action sequence. No row changes them.
+// The high bits of the tick, the move sequence and the action sequence. No row changes them.
 using CounterHighBits = std::array<std::uint32_t, 3>;
 
 // A record is this header, and a row from a state whose fields are 0 and whose details are empty.

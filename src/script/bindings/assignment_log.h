@@ -16,7 +16,7 @@ class AssignmentLog {
   struct TableContents {
     const void* address = nullptr;
     std::string entries;                   // Encoded keys with their values.
-    std::vector<std::size_t> end_offsets;  // Of each entry.
+    std::vector<std::size_t> end_offsets;  // The end of each entry.
   };
   enum class Cause : std::uint8_t { assignment, object_removal };
   struct Assignment {

@@ -34,7 +34,7 @@ class BoundTables {
     FieldKey key;
     int reference = 0;
     std::string saved_value;  // Serialized; as the transaction has it.
-    ScriptPosition position;  // Of the field's latest read.
+    ScriptPosition position;  // The position of the field's latest read.
   };
   struct Savepoint {
     std::vector<Binding> bindings;

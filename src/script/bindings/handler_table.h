@@ -47,7 +47,7 @@ struct ActionOptions {
 struct Handler {
   int reference = 0;  // In the Lua registry.
   ActionOptions options;
-  std::uint32_t version = 0;  // Of a migration.
+  std::uint32_t version = 0;  // The version of a migration.
 };
 
 class HandlerTable {

@@ -15,7 +15,7 @@ namespace {
 // allow. A world that an earlier release saved may have more.
 constexpr std::size_t max_state_byte_count = 40'960;
 constexpr std::size_t max_element_byte_count = 128;
-// Of the server section. The rest of the reserve is for poses and logins.
+// Limits the size of the server section. The rest of the reserve is for poses and logins.
 constexpr std::size_t max_queueing_byte_count =
     game::max_unreserved_byte_count + game::presence_reserve_byte_count / 4;
 // The instance of a saved pose that represents a logout. It has no zones.
@@ -196,7 +196,7 @@ class PresenceRules::Recorder {
   const PresenceRules& rules_;
   proto::PresenceState& state_;
   PresenceUpdate& update_;
-  std::size_t other_byte_count_;  // Of the server section, without `state_` and the poses.
+  std::size_t other_byte_count_;  // The size of the server section, without `state_` and the poses.
 };
 
 PresenceUpdate PresenceRules::update_state(const Object& character,

@@ -8,7 +8,8 @@
 namespace nimbara::script {
 namespace {
 
-// Of one type in one object. Only a handler that keeps failing lets them accumulate.
+// Limits the calls of one type in one object. Only a handler that keeps failing lets them
+// accumulate.
 constexpr int max_queued_call_count = 4;
 constexpr double max_damage = std::numeric_limits<std::uint32_t>::max();
 

@@ -21,7 +21,7 @@ inline constexpr const char* exception_message = "the server threw a C++ excepti
 struct Failure {
   std::string message;
   std::string traceback;
-  // Of the innermost frame of a script; empty and 0 if there is none.
+  // The position of the innermost frame of a script; empty and 0 if there is none.
   std::string file;
   int line = 0;
 };

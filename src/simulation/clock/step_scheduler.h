@@ -65,7 +65,7 @@ class StepScheduler {
 
   Duration step_duration_;
   Slot covered_slot_;
-  std::deque<Slot> recent_slots_;  // Of the latest steps.
+  std::deque<Slot> recent_slots_;  // The slots of the latest steps.
   std::optional<Instant> start_time_;
   Instant earliest_step_time_;
   Instant last_finish_time_;

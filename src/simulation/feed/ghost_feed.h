@@ -103,7 +103,7 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
   MergedStore ghosts_{*this, *this};
   std::set<ObjectId> departed_ids_;  // The ghosts that have no source.
   Duration silence_threshold_{};
-  Instant definition_time_;  // Of the latest set_districts.
+  Instant definition_time_;  // The time of the latest set_districts.
   Instant poll_time_;
   Instant forget_time_;
   game::ObstacleGrid doors_;

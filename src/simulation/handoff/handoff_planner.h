@@ -91,8 +91,9 @@ class HandoffPlanner {
   Instant bulk_departure_time_ = Instant::max();
   std::set<ObjectId> outside_ids_;  // May include roots that have returned or left.
   std::set<ObjectId> distant_ids_;  // Those of them that were distant at their latest check.
-  std::map<ObjectId, Instant> adoption_times_;  // Of roots recently adopted outside the area.
-  std::map<ObjectId, PendingOrder> orders_;     // By HandoffOrder.object.
+  // The adoption times of roots recently adopted outside the area.
+  std::map<ObjectId, Instant> adoption_times_;
+  std::map<ObjectId, PendingOrder> orders_;  // By HandoffOrder.object.
 };
 
 }  // namespace nimbara::simulation

@@ -63,7 +63,7 @@ class InputProcessor {
     PartyPin pin;          // Its priority is the wait's first world time, less the advance.
     ObjectId requester{};  // TargetRequest.actor.
     ObjectId target{};
-    std::uint64_t request_number = 0;  // Of the requests for `target`; 0 before the first.
+    std::uint64_t request_number = 0;  // Counts the requests for `target`; 0 before the first.
     Instant next_request_time;
     Pose actor_pose;
     double actor_path_length = 0;    // In quanta, since the start of the wait.

@@ -340,7 +340,7 @@ void InputProcessor::request_party(ObjectId id, const Controller& controller,
       !wait.needs_exact_range) {
     request.set_max_distance(get_max_request_distance(context_.definition));
   }
-  // Of three parties, only the preferred anchor may stay.
+  // Among three parties, only the preferred anchor may stay.
   request.set_keeps_actor(parsed.reach == game::Reach::unlimited && parsed.parties.size() == 1 &&
                           wait.requester == id && controller.actions.size() > 1);
   request.set_needs_stopped_loan(wait.pin.stopped_root_ids.contains(wait.target));

@@ -45,7 +45,7 @@ class TargetPrefetcher {
   };
   using RequestKey = std::pair<ObjectId, bool>;  // The target, and needs_colocation.
   struct Backlog {
-    Instant progress_time;  // Of the start, or of the latest result.
+    Instant progress_time;  // The time of the start, or of the latest result.
     Instant poll_time;
     bool has_started = false;
     std::map<std::uint64_t, Prediction> predictions;  // By sequence.

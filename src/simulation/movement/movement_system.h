@@ -55,9 +55,9 @@ class MovementSystem {
     bool is_advanced = false;     // From adopt_root until it has omitted that step.
     bool is_resting = false;      // On a level, a step without a command changes nothing.
     std::uint64_t last_pass = 0;  // The latest call of step_all or step_roots that visited it.
-    ObjectId npc_id{};  // Of the latest add_npc. Another object may have its index by now.
+    ObjectId npc_id{};  // The id of the latest add_npc. Another object may have its index by now.
     Slot covered_slot{};
-    Slot early_slot{};  // Of the latest step_early that moved it.
+    Slot early_slot{};  // The slot of the latest step_early that moved it.
 
     void discard_plan() {
       leg_step_count = 0;
@@ -74,7 +74,8 @@ class MovementSystem {
     std::optional<std::uint16_t> heading;
     bool has_route_ended = false;
     std::optional<game::CharacterMotion> driver_command;  // From get_motion, if it has steered.
-    std::optional<game::BodyStep> body_step;              // Of the steering root, on a level.
+    // The step of the steering root, on a level.
+    std::optional<game::BodyStep> body_step;
     bool is_resting = false;
   };
 
@@ -126,7 +127,7 @@ class MovementSystem {
 
   std::uint64_t pass_ = 0;
   std::uint64_t definition_version_ = 0;  // That the legs were planned for.
-  Slot slot_{};                           // Of the running step.
+  Slot slot_{};                           // The slot of the running step.
   bool has_second_begun_ = false;      // On the world clock, since the step before the running one.
   std::optional<Slot> early_slot_;     // From step_early until the next step_all.
   std::vector<RootState> states_;      // By ObjectIndex.

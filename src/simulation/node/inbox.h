@@ -45,7 +45,7 @@ class Inbox {
   Duration spent_time_{};            // Since the start of the latest poll.
   std::deque<proto::Input> inputs_;  // The rest of an Inputs; they precede messages_.
   std::deque<QueuedMessage> messages_;
-  std::size_t byte_count_ = 0;  // Of messages_.
+  std::size_t byte_count_ = 0;  // The size of messages_.
 };
 
 }  // namespace nimbara::simulation

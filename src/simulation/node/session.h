@@ -65,7 +65,7 @@ class Session {
   Inbox inbox_{context_.environment, std::bind_front(&Session::dispatch_message, this),
                std::bind_front(&Session::handle_input, this)};
   GrantReceiver grants_;
-  MoveTable arriving_moves_;  // Of unknown characters, while a grant is incomplete.
+  MoveTable arriving_moves_;  // The moves of unknown characters, while a grant is incomplete.
   PartitionId last_script_partition_{};
 };
 

@@ -91,18 +91,21 @@ class SimulationNode final : public Process {
   simulation::LinkLossMeter loss_meter_{dynamic_cast<SegmentCounter*>(&environment_)};
   BusyReporter* busy_reporter_ = dynamic_cast<BusyReporter*>(&environment_);
   std::unique_ptr<simulation::Session> session_;
-  std::uint64_t nonce_ = 0;  // Of the session that is open or being opened; 0 before the first.
-  std::vector<std::string> former_addresses_;  // Of the shard that sent the latest assignment.
-  bool has_opened_session_ = false;            // In any shard.
+  // The nonce of the session that is open or being opened; 0 before the first.
+  std::uint64_t nonce_ = 0;
+  // The addresses of the shard that sent the latest assignment.
+  std::vector<std::string> former_addresses_;
+  bool has_opened_session_ = false;  // In any shard.
   bool is_assigned_ = false;  // The pool has chosen this shard, or the node has had a session.
   std::optional<proto::Assignment> next_assignment_;  // Joined when the session has drained.
   // For that drain, or for the first session in an assigned shard.
   Instant assignment_deadline_ = Instant::max();
   Instant next_heartbeat_time_;
-  Instant heartbeat_send_time_;         // Of the latest heartbeat.
+  Instant heartbeat_send_time_;         // The time of the latest heartbeat.
   int unanswered_heartbeat_count_ = 0;  // Sent since the last reply that was not stale.
   Instant last_reply_time_;             // Or the time of the latest Attach.
-  Instant last_receive_time_;  // Of bytes from the leader, behind which a reply may be queued.
+  // The latest arrival of bytes from the leader, behind which a reply may be queued.
+  Instant last_receive_time_;
   Instant last_silence_check_time_;
   bool is_draining_ = false;
   Instant drain_deadline_ = Instant::max();

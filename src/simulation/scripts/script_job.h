@@ -100,7 +100,7 @@ class ScriptJob final : public script::Host {
   std::variant<ObjectId, KeyRequest, PageRequest, GhostRequest, DefinitionRequest, Condition>
       request_;
   std::uint64_t request_number_ = 0;  // As in TargetRequest.
-  Instant request_time_;              // Of the next repetition.
+  Instant request_time_;              // The time of the next repetition.
   Instant poll_time_;
 };
 

@@ -140,7 +140,7 @@ class PartitionWriter {
   KeyClaimTracker key_claims_{store_};
   PoseHistory pose_history_{context_};
   Tick highest_tick_{};
-  Tick early_tick_{};  // Of the latest BATCH_EARLY_STEP. The next batch may share it.
+  Tick early_tick_{};  // The tick of the latest BATCH_EARLY_STEP. The next batch may share it.
   std::uint32_t clock_rate_permille_ = 1000;
   std::vector<ChangedRoot> changed_roots_;
   std::vector<ObjectId> outdated_items_;
@@ -153,10 +153,10 @@ class PartitionWriter {
   std::vector<std::uint64_t> open_loan_ids_;
 
   proto::Batch batch_;
-  Sequence last_batch_sequence_{};  // Of send_batch.
+  Sequence last_batch_sequence_{};  // The latest sequence of send_batch.
   Instant flush_time_ = Instant::max();
   bool is_overdue_ = false;
-  Instant action_batch_time_;  // Of the latest BATCH_ACTIONS.
+  Instant action_batch_time_;  // The time of the latest BATCH_ACTIONS.
   std::size_t transaction_byte_count_ = 0;
   HashSet<ObjectId> unsent_roots_;  // Fenced or created by batch_.
   HashSet<ObjectId> read_roots_;    // The parties of its transactions.

@@ -18,7 +18,7 @@ class ScriptLibrary {
   // if the scripts have failed to load.
   [[nodiscard]] std::optional<game::Content> finish_load(Environment& environment);
   [[nodiscard]] bool is_first_load_pending() const { return !has_loaded_ && load_ != nullptr; }
-  // Of the running scripts.
+  // Returns the version of the running scripts.
   [[nodiscard]] std::uint64_t get_definition_version() const { return definition_version_; }
   void set_quarantine(const proto::Quarantine& quarantine);
 

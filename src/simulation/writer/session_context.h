@@ -39,7 +39,7 @@ struct SessionContext {
   proto::GrowthRestrictions restrictions;
   WorldFieldMap world_fields;  // The saved ones, and those of the records in `outbox`.
   HandlerProfiler profiler;
-  std::uint32_t last_counter = 0;  // Of object and message ids.
+  std::uint32_t last_counter = 0;  // The last counter of object and message ids.
   // The log accepts ids only in ascending order, so at most one partition has unsent new ids.
   PartitionWriter* writer_with_unsent_ids = nullptr;
   std::uint64_t outdated_departure_count = 0;  // As in EditProgress.

@@ -32,7 +32,7 @@ class CommandRunner {
  private:
   TemporaryDirectory output_directory_;
   ProcessSpawner spawner_;
-  std::map<pid_t, std::filesystem::path> output_files_;  // Of the running commands.
+  std::map<pid_t, std::filesystem::path> output_files_;  // The output of the running commands.
   int command_count_ = 0;
 };
 

@@ -138,7 +138,7 @@ class TestNode {
 };
 
 struct StaleWriteOutcome {
-  json dump_line;               // Of the stale batch.
+  json dump_line;               // The line of the stale batch.
   std::string shown_door_name;  // In a client's view, after that batch was applied.
   bench::PromiseResult p4_result;
 };

@@ -34,7 +34,7 @@ struct TestCityOptions {
 struct RunEvidence {
   bench::Report report;
   std::vector<bench::ClientHistory> clients;
-  std::vector<proto::DumpEntry> dump;  // Of the last leader.
+  std::vector<proto::DumpEntry> dump;  // The dump of the last leader.
 };
 
 // The methods that wait throw after wait_timeout. A failed test prints the end of each server's

@@ -13,7 +13,7 @@ function hasValidSignature(header, body) {
   return digest === createHmac("sha256", secret).update(`${time}.${body}`).digest("hex");
 }
 
-// Of every five requests it refuses one, and stores one without acknowledging it.
+// Among every five requests it refuses one, and stores one without acknowledging it.
 async function handleRequest(request, response) {
   let body = "";
   for await (const text of request.setEncoding("utf8")) body += text;

@@ -26,7 +26,7 @@ export class ProcessGroup {
   directory = fs.mkdtempSync(path.join(os.tmpdir(), "nimbara-city-"));
   commandLines = new Map(); // By name.
   environments = new Map(); // Additional variables, by name.
-  exitCodes = new Map(); // Of each name's last exit; null after a fatal signal.
+  exitCodes = new Map(); // The code of each name's last exit; null after a fatal signal.
   #children = new Map();
 
   constructor() {

@@ -66,7 +66,7 @@ TEST(TimingTest, DividesCpuTimeOfEachRoleByOnlinePlayers) {
   EXPECT_NEAR(metrics.at("system_cpu_us_per_player_second"), 350'000, 1);
 }
 
-// Of the 320 moves of the load, six wait for the takeover: from 325 ms down to 75 ms.
+// Among the 320 moves of the load, six wait for the takeover: from 325 ms down to 75 ms.
 TEST(TimingTest, ReportsPercentileWithFaultWindows) {
   const MetricValues metrics = make_example_run().check_all().metrics;
   EXPECT_EQ(metrics.at("move_latency_p99_ms_all_samples"), 175);

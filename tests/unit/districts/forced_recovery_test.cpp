@@ -120,7 +120,7 @@ class ForcedRecoveryTest : public testing::Test, protected DistrictCity {
     wait_until([&] { return find_object(item)->data->key_claims().empty(); });
   }
 
-  std::vector<std::string> losses_;  // Of repair_city.
+  std::vector<std::string> losses_;  // The losses reported by repair_city.
   ObjectId early_west_ = add_object(0, [](ObjectId id) {
     proto::Object character = game::make_character(id, make_pose(500, 500), 100);
     character.mutable_data()->set_unique_key(make_account_key("ada"));

@@ -68,7 +68,7 @@ class RoleplayFixture : public RulesFixture {
   [[nodiscard]] proto::PublicState get_state(ObjectId id) const {
     return get_public_state(*store_.get(id).data);
   }
-  // Of the holder's stacks of the type, in the order of their ids.
+  // Returns the sizes of the holder's stacks of the type, in the order of their ids.
   [[nodiscard]] std::vector<std::int64_t> get_stack_sizes(ObjectId holder,
                                                           const std::string& type_name) const {
     std::vector<std::int64_t> sizes;

@@ -97,7 +97,7 @@ TEST_F(BusyReportTest, StopsWhileTheThreadIsBlocked) {
   run_client_call([&](Host& host, ConnectionId connection) {
     schedule_report(host, connection);
     std::this_thread::sleep_for(500ms);
-    EXPECT_LT(message_count_, 20);  // Of 100 intervals.
+    EXPECT_LT(message_count_, 20);  // The test has 100 intervals.
   });
 }
 

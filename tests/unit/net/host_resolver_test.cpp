@@ -10,7 +10,7 @@
 
 namespace {
 
-std::atomic<int> started_lookup_count = 0;  // Of "slow.invalid", as is the next.
+std::atomic<int> started_lookup_count = 0;  // Counts the lookups of "slow.invalid", as is the next.
 std::atomic<int> finished_lookup_count = 0;
 std::atomic<bool> is_lookup_blocked = false;
 

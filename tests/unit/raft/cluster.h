@@ -30,7 +30,8 @@ struct NetworkConditions {
   bool is_reordering = false;
   double loss_probability = 0;
   double duplication_probability = 0;
-  double delay_probability = 0;  // Of a further delay of up to 3 s, which outlasts restarts.
+  // The probability of a further delay of up to 3 s, which outlasts restarts.
+  double delay_probability = 0;
 };
 
 // Returns whether to deliver the message.

@@ -21,7 +21,7 @@ class FrameCheck {
   ObjectId client_;
   Findings& findings_;
   HashMap<ObjectId, VersionCursor> shown_members_;  // The objects in view that have links.
-  std::vector<ObjectId> updated_members_;           // Of the current frame.
+  std::vector<ObjectId> updated_members_;           // The members of the current frame.
 };
 
 }  // namespace nimbara::bench

@@ -7,11 +7,11 @@ namespace nimbara::bench {
 
 // An input that nearby observers must see.
 struct ObservableInput {
-  std::size_t round = 0;  // Of its batch, or of its scheduled time if it was never saved.
+  std::size_t round = 0;  // The round of its batch, or of its scheduled time if it was never saved.
   Tick tick{};            // The maximum if it was never saved.
   Instant scheduled_time;
   ObjectNumber target = no_object;
-  Sample sample;  // Of the actor's own latency.
+  Sample sample;  // The sample of the actor's own latency.
 };
 
 // Returns the client's observable inputs in ascending round order.

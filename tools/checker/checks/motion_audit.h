@@ -19,7 +19,7 @@ class MotionAudit {
     std::uint32_t step_count = 0;
     double path_length = 0;
     double commanded_length = 0;
-    // Of the waits for a step that began or ended on an overloaded node.
+    // The total of the waits for a step that began or ended on an overloaded node.
     Duration overloaded_duration{};
     bool has_unknown_command = false;
   };

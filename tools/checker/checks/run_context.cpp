@@ -229,7 +229,7 @@ bool RunContext::overlaps_fault_window(const Period& period) const {
 
 Instant RunContext::get_deadline(Instant start_time, const Dependencies& dependencies) const {
   Instant time = start_time;
-  Duration counted_duration{};  // Of the wait until `time`.
+  Duration counted_duration{};  // The counted part of the wait until `time`.
   for (const FaultSpan* span : multiple_failures) {
     const Instant end_time = span->window.end - max_failover_delay;
     const Duration prior_duration =

@@ -21,7 +21,7 @@ struct FaultSpan {
   Period window;
   // False for a fault that may disturb nothing; `window` then only selects samples for its report.
   bool is_fault_window = false;
-  std::vector<SessionId> sessions;  // Of the targeted simulation nodes.
+  std::vector<SessionId> sessions;  // The sessions of the targeted simulation nodes.
   // Those that lose their leader or, in a multiple failure, their majority or all their nodes.
   std::vector<ShardId> stopped_shards;
   std::vector<bool> is_object_affected;

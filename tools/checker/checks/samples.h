@@ -19,10 +19,10 @@ enum class Series : std::uint8_t {
   generator_decode_lag,
   generator_cpu_seconds,  // As cpu_seconds.
   generator_memory,
-  steering_steps,  // Of `weight` steps.
+  steering_steps,  // A sample of `weight` steps.
   login_latency,
   clock_rate,
-  view_misses,  // Of `weight` required updates.
+  view_misses,  // A sample of `weight` required updates.
   view_age,
   downlink,
   state_changes,        // In `weight` seconds.
@@ -35,7 +35,7 @@ enum class Series : std::uint8_t {
   gateway_memory,
   replica_memory,
   simulation_memory,
-  data_directory_size,  // Of the largest one.
+  data_directory_size,  // The size of the largest one.
   history_cpu_seconds,  // As cpu_seconds, like backup_cpu_seconds.
   history_memory,
   backup_cpu_seconds,

@@ -11,7 +11,7 @@ namespace nimbara::bench {
 namespace {
 
 constexpr std::size_t entries_per_chunk = 64;
-constexpr std::ptrdiff_t min_pending_chunk_count = 6;  // Of all shards together.
+constexpr std::ptrdiff_t min_pending_chunk_count = 6;  // Applies to all shards together.
 
 // Converts the timestamps of records to the harness's monotonic clock.
 class RecordClock {
@@ -54,7 +54,7 @@ class RecordClock {
 
 struct TimedEntry {
   proto::DumpEntry entry;
-  Instant time;  // Of the latest record, and never decreasing.
+  Instant time;  // The time of the latest record, and never decreasing.
   DecodedRecord decoded_record;
 };
 

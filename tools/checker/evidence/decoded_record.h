@@ -17,7 +17,7 @@ struct DecodedSlice {
 
 struct DecodedRecord {
   std::size_t byte_count = 0;           // As saved.
-  bool has_wrong_latest_steps = false;  // Of a checkpoint.
+  bool has_wrong_latest_steps = false;  // Applies to a checkpoint.
   std::vector<DecodedSlice> slices;
   std::vector<DecodedRow> rows;
   std::vector<ObjectNumber> initial_objects;  // By row; no_object for any other object.

@@ -20,7 +20,8 @@ struct StackChanges {
   std::map<ObjectId, ObjectId> item_destinations;
   std::set<ObjectId> deleted_ids;
   std::size_t created_count = 0;
-  std::map<ObjectId, std::int64_t> quantity_changes;  // Of items that exist before and after.
+  // The changes of items that exist before and after.
+  std::map<ObjectId, std::int64_t> quantity_changes;
   bool operator==(const StackChanges&) const = default;
 };
 

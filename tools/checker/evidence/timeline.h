@@ -66,19 +66,20 @@ struct SavedBatch {
   PartitionId partition{};
   std::uint32_t state_change_count = 0;
   std::uint32_t movement_row_count = 0;
-  std::uint64_t byte_count = 0;  // Of its record and of the other records up to the next batch.
+  // The size of its record and of the other records up to the next batch.
+  std::uint64_t byte_count = 0;
 };
 
 // The part of an object's state that movement does not change.
 struct SavedDetails {
   bool is_present = false;  // False before creation, after deletion and inside a message.
   bool has_pose = false;
-  std::uint16_t placed_heading = 0;  // Of its latest pose apart from movement rows.
+  std::uint16_t placed_heading = 0;  // The heading of its latest pose apart from movement rows.
   std::uint32_t layers = 0;
   InstanceId instance{};
   ObjectId holder{};
   std::vector<ObjectId> held_ids;  // Ascending.
-  // Of a lent root: held_ids before the loan, which clients still see.
+  // For a lent root: held_ids before the loan, which clients still see.
   std::vector<ObjectId> lent_ids;
   proto::ObjectData data;
   // Decoded from `data`.
@@ -101,7 +102,7 @@ struct SavedDetails {
 struct VersionRun {
   BatchNumber first_batch = 0;
   BatchNumber last_batch = 0;
-  Vector3 position;  // Of the first version, as is `velocity`.
+  Vector3 position;  // The position of the first version, as is `velocity`.
   Vector3 velocity;
   std::uint64_t last_move_sequence = 0;
   const SavedDetails* details = nullptr;
@@ -125,7 +126,7 @@ struct SavedGrant {
   Instant time;
   SessionId session{};
   GrantCause cause = GrantCause::creation;
-  bool is_group_anchor = false;  // Of a group with several members.
+  bool is_group_anchor = false;  // True for the anchor of a group with several members.
 };
 
 // A group's stay at its source lasts until its import, and that at its destination starts at its
@@ -139,7 +140,7 @@ struct ObjectTimeline {
   ObjectId id{};
   std::vector<VersionRun> runs;  // The first one is in batch 0.
   std::vector<SavedGrant> grants;
-  std::vector<ShardStay> stays;  // Of a root that was ever sealed.
+  std::vector<ShardStay> stays;  // The stays of a root that was ever sealed.
 
   // Returns 0 for a dormant, held or absent object.
   [[nodiscard]] SessionId get_owner(Instant time) const;
@@ -199,7 +200,7 @@ struct SavedSession {
 // The batches from the first step of one slot until the first step of a higher slot.
 struct Round {
   BatchNumber last_batch = 0;
-  Instant time;  // Of the last batch.
+  Instant time;  // The time of the last batch.
 };
 
 struct SavedMap {
@@ -256,7 +257,7 @@ struct Timeline {
   std::vector<SavedEvent> events;                            // In batch order.
   std::map<std::uint64_t, MessageTransit> message_transits;  // By message id.
   std::vector<Instant> checkpoint_times;                     // Ascending, one per shard and index.
-  std::vector<Instant> leader_change_times;  // Of each new leader's first session record.
+  std::vector<Instant> leader_change_times;  // The time of each new leader's first session record.
   std::vector<SavedRejection> rejections;
   HashSet<std::pair<ObjectId, Tick>> rejected_versions;
   std::optional<TradeLedger> scripted_trades;  // Present if the scenario uses them.

@@ -24,7 +24,7 @@ class KeyChecker {
 
  private:
   struct KeyConflicts {
-    ObjectId owner{};  // Of the claimed key.
+    ObjectId owner{};  // The owner of the claimed key.
     bool has_claimant_key = false;
   };
 

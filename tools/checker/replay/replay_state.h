@@ -61,7 +61,7 @@ struct TouchedObject {
 // A root whose copy from a loan replaces it during the current transaction.
 struct BorrowedRoot {
   ReplayedObject lent_object;
-  SavedDetails details;  // Of the copy.
+  SavedDetails details;  // The details of the copy.
   bool was_fenced = false;
 };
 
@@ -93,7 +93,7 @@ struct ReplayedShard {
   bool is_created = false;
   std::uint32_t rules_version = 1;
   proto::WorldDefinition definition;
-  Rectangle area{INT32_MIN, INT32_MIN, INT32_MAX, INT32_MAX};  // Of its district.
+  Rectangle area{INT32_MIN, INT32_MIN, INT32_MAX, INT32_MAX};  // The area of its district.
   proto::Content content;
   bool has_action_hooks = false;  // A script may refuse or extend the built-in actions.
   std::map<SessionId, proto::Session> open_sessions;  // By the id of the timeline.
@@ -102,14 +102,14 @@ struct ReplayedShard {
   HashMap<PartitionId, Instant> area_change_times;
   std::uint32_t last_session = to_number(genesis_session);
   std::uint32_t last_counter = 0;
-  std::uint64_t session_record_term = 0;  // Of the latest.
+  std::uint64_t session_record_term = 0;  // The term of the latest one.
   std::uint64_t last_record_index = 0;    // Apart from those of a fence, which replace lost ones.
   bool is_fenced = false;
   std::map<ShardId, std::vector<std::uint64_t>> recovery_ids;  // Also its own.
   std::map<ShardId, std::uint64_t> observed_indexes;
   struct TermEnd {
-    std::uint64_t next_index = UINT64_MAX;  // Of the first record of a later term.
-    std::int64_t world_time_us = 0;         // Of its last record.
+    std::uint64_t next_index = UINT64_MAX;  // The index of the first record of a later term.
+    std::int64_t world_time_us = 0;         // The time of its last record.
   };
   std::map<std::uint64_t, TermEnd> term_ends;  // By term.
   std::uint64_t checkpoint_index = 0;

@@ -12,7 +12,8 @@ constexpr std::int64_t max_remaining_momentum_us = 3'000'000;
 // From docs/reference/game.md and docs/guides/levels.md.
 constexpr double max_fall_speed_mps = 50;
 constexpr float max_report_jitter_s = 0.25F;
-constexpr float allowance_rounding_fraction = 0.001F;  // Of the saved allowance, in each step.
+// A fraction of the saved allowance, in each step.
+constexpr float allowance_rounding_fraction = 0.001F;
 
 float get_squared_length(Vector3 vector) {
   const auto square = [](float value) { return value * value; };

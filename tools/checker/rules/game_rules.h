@@ -37,7 +37,7 @@ struct Ruling {
   std::string_view unmet_precondition;    // Not empty if the action must be refused.
   std::set<std::uint32_t> refusal_codes;  // The proto::ResultCode values that have a cause.
   bool permits_any_refusal = false;
-  Effects effects;  // Of a success.
+  Effects effects;  // The effects of a success.
   EffectScope effect_scope = EffectScope::everything;
 
   [[nodiscard]] bool permits_refusal(std::uint32_t code) const {

@@ -102,7 +102,8 @@ void judge_offer_limits(ActionJudge& judge, const proto::TradeTerms& terms) {
   std::size_t byte_count = new_byte_count;
   std::size_t own_count = 1;
   std::size_t own_byte_count = new_byte_count;
-  std::map<std::uint64_t, std::size_t> other_counts;  // Of certainly unexpired offers, by sender.
+  // The counts of certainly unexpired offers, by sender.
+  std::map<std::uint64_t, std::size_t> other_counts;
   std::size_t max_other_count = 0;
   const proto::ControllerState state = judge.target.details->parse_controller_state();
   for (const auto& offer : state.trade_offers()) {

@@ -18,7 +18,7 @@ export interface Figure {
   readonly object: WorldObject;
   palette: Palette;
   pose: Pose;
-  /** Of the limbs, in radians, as is their amplitude. */
+  /** The phase of the limbs, in radians, as is their amplitude. */
   stridePhase: number;
   strideAmplitude: number;
 }

@@ -52,7 +52,7 @@ function approachValue(value: number, target: number, maxChange: number): number
 
 export class Avatar {
   correctionCount = 0;
-  /** Of the driven vehicle, in m/s; negative in reverse. */
+  /** The speed of the driven vehicle, in m/s; negative in reverse. */
   speed = 0;
   readonly #client: Client;
   readonly #levelLoader: LevelLoader;
@@ -61,7 +61,7 @@ export class Avatar {
   #state: "asleep" | "awake" = "asleep";
   #heading = 0;
   #coupling = "";
-  #time = performance.now(); // Of the body's state.
+  #time = performance.now(); // The time of the body's state.
   #motionTime = 0;
   #sidestep = { heading: 0, endTime: 0 };
   #report = { sequence: 0, time: 0 };

@@ -11,7 +11,7 @@ const MAX_SUBSTEP_LENGTH = 0.12; // Below any radius, so that no substep passes 
 const MAX_PUSH_COUNT = 5;
 
 export class Body {
-  /** Of the feet. */
+  /** The position of the feet. */
   readonly position = new Vector3();
   radius = 0;
   /** In m/s. With it, the body flies, and has no gravity. */

@@ -65,13 +65,14 @@ struct Entry {
   std::int64_t quantity = 0;
   MessageId message{};
   std::int64_t stack_offset = 0;  // If units join the stack `destination`: those that it had.
-  // Of a whole item that changes its root with at most max_listed_content_count of them. Absent
-  // before schema version 4.
+  // The contents of a whole item that changes its root with at most max_listed_content_count of
+  // them. Absent before schema version 4.
   std::optional<std::vector<ItemGoods>> contents;
 
   // These two describe the time of the query; see annotate_entries.
   ReturnState return_state = ReturnState::none;
-  std::vector<StashTotal> stash_totals;  // Of the goods of a withdrawal from a stash or trunk.
+  // The totals of the goods of a withdrawal from a stash or trunk.
+  std::vector<StashTotal> stash_totals;
 
   // Queries don't set the following.
   std::vector<ObjectId>

@@ -83,7 +83,7 @@ struct DroppedEvents {
 
 struct FailedNode {
   std::string name;
-  std::int64_t time_us = 0;  // Of its takeover.
+  std::int64_t time_us = 0;  // The time of its takeover.
 };
 
 struct Scene {

@@ -74,13 +74,14 @@ class CityFollower {
     LogLink leader;
     StreamClient stream;
     StateAge state_age;
-    std::deque<Instant> request_times;  // Of the requests that the present leader has not answered.
+    // The times of the requests that the present leader has not answered.
+    std::deque<Instant> request_times;
     std::optional<proto::Record> next_record;  // The stream's next element, parsed.
     proto::ToReplica cursor_proposal;
     std::optional<LogIndex> cursor_record_index;
     Instant proposal_time = Instant::max();
     LogIndex requested_replica_index{};  // The stream's, at request_leader_indexes.
-    int unanswered_request_count = 0;    // Of request_leader_indexes.
+    int unanswered_request_count = 0;    // Counts those of request_leader_indexes.
     int blocked_request_count = 0;       // Its calls during which next_record lacked a dependency.
   };
 

@@ -91,17 +91,18 @@ class StreamClient {
   LogLink& link_;
   std::vector<std::string> member_addresses_;  // As the latest replica has reported them.
   std::map<std::string, Instant> dial_times_;  // The latest, by address.
-  std::string address_;                        // Of connection_.
+  std::string address_;                        // The address of connection_.
   ConnectionId connection_{};
   bool is_awaiting_reply_ = false;
-  Instant next_action_time_;  // Of the next dial or request, or the timeout of the current one.
+  // The time of the next dial or request, or the timeout of the current one.
+  Instant next_action_time_;
   Instant progress_time_;
   Instant leader_exit_time_;  // Before it, a connection to the leader is kept.
   bool is_on_leader_ = false;
 
   std::uint64_t log_id_;
-  LogIndex last_index_;  // Of the latest element.
-  // Of the latest element, if it is an entry. A new connection reads that entry again.
+  LogIndex last_index_;  // The index of the latest element.
+  // The hash of the latest element, if it is an entry. A new connection reads that entry again.
   std::optional<std::size_t> last_entry_hash_;
   bool is_checking_last_entry_ = false;
   LogIndex replica_index_{};
@@ -114,7 +115,7 @@ class StreamClient {
   bool can_restart_from_state_;
   std::string partial_state_;
   std::set<std::string> addresses_without_entry_;
-  Instant missing_entry_time_;  // Of the first of those replies.
+  Instant missing_entry_time_;  // The time of the first of those replies.
   Instant next_warning_time_;
   std::deque<StreamElement> elements_;
   std::size_t buffered_byte_count_ = 0;

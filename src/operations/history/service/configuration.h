@@ -16,7 +16,8 @@ struct Retention {
   Duration movement_duration = 24h * 7;
   std::int64_t movement_byte_count = std::int64_t{2} << 30U;
   std::int64_t event_byte_count = std::int64_t{8} << 30U;
-  // Of one player's events with one name, and of the script errors that no player causes.
+  // Limits the size of one player's events with one name, and of the script errors that no player
+  // causes.
   std::int64_t player_event_byte_count = std::int64_t{64} << 20U;
 };
 

@@ -368,7 +368,8 @@ std::vector<Entry> EntryExtractor::take_entries(const proto::Batch& batch,
     const ObjectId causing_player = track_causing_player(transaction, store);
     if (entries.size() == first_index) continue;
     const bool is_actor_player = is_player(store, ObjectId{transaction.actor()});
-    std::array<std::optional<std::string>, 2> arguments;  // Of the events, and of the transfers.
+    // The arguments of the events, and of the transfers.
+    std::array<std::optional<std::string>, 2> arguments;
     for (Entry& entry : std::span(entries).subspan(first_index)) {
       entry.transaction_index = index;
       entry.actor.id = ObjectId{transaction.actor()};

@@ -34,7 +34,8 @@ class EntryExtractor {
   ObjectId track_causing_player(const proto::Transaction& transaction, const ObjectStore& store);
 
   std::vector<DerivedEntry> entries_;
-  // Of the pending messages. It is not saved: without an element, the handler's actor is charged.
+  // The causing players of the pending messages. It is not saved: without an element, the handler's
+  // actor is charged.
   HashMap<MessageId, ObjectId> causing_players_;
   // The payloads of the transactions that execute a staff return.
   HashMap<const proto::Transaction*, std::string> return_marks_;

@@ -64,7 +64,7 @@ class Indexer final : public LogConsumer {
   void install_state(ShardId shard, LogIndex index, std::string_view bytes);
   void check_last_record(ShardId shard, const proto::Record& record);
   void check_skipped_records(ShardId shard);
-  [[nodiscard]] std::int64_t get_latest_time_us() const;  // Of all cursors.
+  [[nodiscard]] std::int64_t get_latest_time_us() const;  // The latest time of all cursors.
   [[nodiscard]] std::int64_t read_min_gap_end_us();
   void require_gap_at_cursor(ShardId shard);
   void write_entries(ShardId shard, const proto::Record& record, const ApplyResult& result);

@@ -292,7 +292,7 @@ class HistoryService::Implementation final : public FollowerProcess {
 
   ServiceOptions options_;
   storage::PosixFileSystem file_system_;
-  std::mutex mutex_;  // Of state_, and of the follower's shards and their replica indexes.
+  std::mutex mutex_;  // Guards state_, and the follower's shards and their replica indexes.
   CityState state_;
   Indexer indexer_;
   HistoryReader reader_;

@@ -16,8 +16,9 @@ namespace nimbara::history {
 class CityState;
 
 struct ServiceOptions {
-  std::filesystem::path directory;             // Of the database and the saved shard states.
-  std::vector<std::string> replica_addresses;  // Of shard 0.
+  // The directory of the database and the saved shard states.
+  std::filesystem::path directory;
+  std::vector<std::string> replica_addresses;  // The replicas of shard 0.
   net::Credentials credentials;                // An administrator's.
   Configuration configuration;
   std::string metrics_address;  // Empty: no health and metrics endpoints.

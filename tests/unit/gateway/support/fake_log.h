@@ -70,7 +70,7 @@ class FakeLog final : public Process {
   [[nodiscard]] bool is_finished() const override { return false; }
 
   proto::WorldDefinition definition;
-  std::uint64_t tick_lead = 0;  // Of each step's tick over its slot.
+  std::uint64_t tick_lead = 0;  // The lead of each step's tick over its slot.
   bool drops_inputs = false;
   bool sends_move_deadlines = false;
   std::vector<proto::Input> received_inputs;
@@ -104,7 +104,7 @@ class FakeLog final : public Process {
   std::vector<proto::Input> pending_inputs_;
   std::vector<std::function<void()>> pending_edits_;
   std::set<ObjectId> edited_ids_;        // By the current step.
-  HashMap<ObjectId, MovementRow> rows_;  // Of the current step.
+  HashMap<ObjectId, MovementRow> rows_;  // The rows of the current step.
   std::uint64_t last_id_ = 0;
   std::uint64_t term_ = 1;
   std::uint64_t slot_ = 1'000;     // Also the tick.
