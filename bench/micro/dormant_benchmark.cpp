@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 #include <malloc.h>
 
-#include "coordinator/census.h"
+#include "coordinator/load_sampler.h"
 #include "log/control/shard_status.h"
 #include "log/feed/feed_topics.h"
 #include "log_store/checkpointer.h"
@@ -70,10 +70,10 @@ void run_benchmark(const char* scenario_file) {
                  [&] { return shard::TopicIndex(authority.get_store()); });
   for (const bool is_exact : {true, false}) {
     print_duration(is_exact ? "exact census" : "census", [&] {
-      coordinator::Census census;
-      census.restart({}, whole_area);
-      census.advance(authority, SIZE_MAX, is_exact);
-      return census;
+      coordinator::LoadSampler sampler;
+      sampler.restart({}, whole_area);
+      sampler.advance(authority, SIZE_MAX, is_exact);
+      return sampler;
     });
   }
   print_duration("status", [&] {

@@ -14,15 +14,15 @@
 namespace nimbara::coordinator {
 namespace {
 
-constexpr std::size_t census_object_count_per_poll = 8'192;
+constexpr std::size_t sampled_object_count_per_poll = 8'192;
 constexpr Duration rejection_retry_delay = 100ms;
 constexpr Duration distant_round_trip_excess = 10ms;
 // Bounds the wait for a series of joins to end.
 constexpr int max_join_delay_count = 5;
 
 // Objects cross the borders all the time, so a few handoffs are always pending.
-bool has_few_pending_handoffs(const AreaCensus& census) {
-  return census.pending_handoff_count <= 16 + census.samples.size() / 50;
+bool has_few_pending_handoffs(const AreaLoad& area_load) {
+  return area_load.pending_handoff_count <= 16 + area_load.samples.size() / 50;
 }
 
 proto::Takeover make_takeover(SessionId session, proto::Takeover::Reason reason) {
@@ -243,21 +243,22 @@ std::optional<proto::Record> Coordinator::vacate_areas(const Roster& roster,
 
 std::optional<proto::Record> Coordinator::plan_changes(const Roster& roster, Instant now) {
   const proto::PartitionMap& map = authority_.get_metadata().map;
-  if (is_census_consumed_) {
-    if (now < next_census_time_) return std::nullopt;
-    restart_census();
+  if (is_sample_consumed_) {
+    if (now < next_sample_time_) return std::nullopt;
+    restart_sampling();
   }
-  if (census_.is_at_start()) next_census_time_ = now + options_.planning_interval;
+  if (load_sampler_.is_at_start()) next_sample_time_ = now + options_.planning_interval;
   // A sample could miss the few objects whose scripts overload a partition.
   const bool has_costly_scripts =
-      census_.is_at_start() && std::ranges::any_of(map.partitions(), [&](const auto& partition) {
+      load_sampler_.is_at_start() &&
+      std::ranges::any_of(map.partitions(), [&](const auto& partition) {
         Leaf leaf;
         if (const proto::PartitionLoad* load = find_load(partition)) set_step_cost(*load, leaf);
         return leaf.has_script_cost && leaf.utilization >= overload_utilization;
       });
-  census_.advance(authority_, census_object_count_per_poll, /*is_exact=*/has_costly_scripts);
-  if (!census_.is_complete()) return std::nullopt;
-  is_census_consumed_ = true;
+  load_sampler_.advance(authority_, sampled_object_count_per_poll, /*is_exact=*/has_costly_scripts);
+  if (!load_sampler_.is_complete()) return std::nullopt;
+  is_sample_consumed_ = true;
 
   Layout layout = make_layout(roster, now);
   for (const auto& [id, health] : detector_.get_sessions()) {
@@ -283,27 +284,27 @@ bool Coordinator::is_join_in_progress(Instant now) const {
          now - first_join_time_ < max_join_delay_count * options_.join_delay;
 }
 
-// Completes the census if necessary. An empty map gives one new leaf, on the first receiver.
+// Completes the load sample if necessary. An empty map gives one new leaf, on the first receiver.
 Layout Coordinator::make_layout(const Roster& roster, Instant now) {
   const ShardMetadata& metadata = authority_.get_metadata();
-  if (!census_.is_complete()) census_.advance(authority_, SIZE_MAX);
+  if (!load_sampler_.is_complete()) load_sampler_.advance(authority_, SIZE_MAX);
 
   Layout layout{intersect_rectangles(from_proto(metadata.definition->bounds()),
                                      get_own_area(*metadata.definition))};
   add_receivers(roster, layout);
-  for (int index = 0; index < std::ssize(census_.get_areas()); ++index) {
-    AreaCensus& census = census_.get_areas()[index];
-    Leaf leaf{.area = census.area,
-              .samples = census.samples,
-              .weight = census.weight,
-              .player_count = census.player_count};
+  for (int index = 0; index < std::ssize(load_sampler_.get_areas()); ++index) {
+    AreaLoad& area_load = load_sampler_.get_areas()[index];
+    Leaf leaf{.area = area_load.area,
+              .samples = area_load.samples,
+              .weight = area_load.weight,
+              .player_count = area_load.player_count};
     if (metadata.map.partitions().empty()) {
       leaf.session = roster.receivers.front();
     } else {
       const auto& partition = metadata.map.partitions(index);
       leaf.id = PartitionId{partition.id()};
       leaf.session = SessionId{partition.session()};
-      leaf.is_settled = has_few_pending_handoffs(census) &&
+      leaf.is_settled = has_few_pending_handoffs(area_load) &&
                         now - partition_ages_[leaf.id].change_time >= options_.settling_delay;
       if (const proto::PartitionLoad* load = find_load(partition)) set_step_cost(*load, leaf);
     }
@@ -320,7 +321,7 @@ void Coordinator::add_receivers(const Roster& roster, Layout& layout) {
   }
   // Only players notice a slow node.
   const bool has_players = std::ranges::any_of(
-      census_.get_areas(), [](const AreaCensus& area) { return area.player_count > 0; });
+      load_sampler_.get_areas(), [](const AreaLoad& area) { return area.player_count > 0; });
   for (const SessionId session : roster.receivers) {
     const Duration excess = find_health(session)->get_round_trip() - min_round_trip;
     layout.add_node(session, excess > distant_round_trip_excess,
@@ -340,11 +341,11 @@ void Coordinator::set_step_cost(const proto::PartitionLoad& load, Leaf& leaf) co
   }
 }
 
-void Coordinator::restart_census() {
+void Coordinator::restart_sampling() {
   const ShardMetadata& metadata = authority_.get_metadata();
-  census_.restart(metadata.map,
-                  metadata.definition ? get_own_area(*metadata.definition) : whole_area);
-  is_census_consumed_ = false;
+  load_sampler_.restart(metadata.map,
+                        metadata.definition ? get_own_area(*metadata.definition) : whole_area);
+  is_sample_consumed_ = false;
 }
 
 void Coordinator::handle_map_change(Instant now) {
@@ -358,7 +359,7 @@ void Coordinator::handle_map_change(Instant now) {
     ages[id] = is_unchanged ? previous->second : PartitionAge{area, now};
   }
   partition_ages_ = std::move(ages);
-  restart_census();
+  restart_sampling();
 }
 
 }  // namespace nimbara::coordinator

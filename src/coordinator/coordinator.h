@@ -5,9 +5,9 @@
 #include <optional>
 
 #include "authority/apply/authority.h"
-#include "coordinator/census.h"
 #include "coordinator/failure_detector.h"
 #include "coordinator/isolated_node_detector.h"
+#include "coordinator/load_sampler.h"
 #include "coordinator/planner.h"
 #include "coordinator/slow_node_detector.h"
 
@@ -66,7 +66,7 @@ class Coordinator {
   [[nodiscard]] Layout make_layout(const Roster& roster, Instant now);
   void add_receivers(const Roster& roster, Layout& layout);
   void set_step_cost(const proto::PartitionLoad& load, Leaf& leaf) const;
-  void restart_census();
+  void restart_sampling();
   void handle_map_change(Instant now);
 
   const Authority& authority_;
@@ -75,12 +75,12 @@ class Coordinator {
   SlowNodeDetector slow_nodes_;
   IsolatedNodeDetector isolated_nodes_;
   Planner planner_;
-  Census census_;
+  LoadSampler load_sampler_;
   HashMap<PartitionId, PartitionAge> partition_ages_;
-  bool is_census_consumed_ = false;
+  bool is_sample_consumed_ = false;
   bool is_record_pending_ = false;
   Instant next_poll_time_;
-  Instant next_census_time_;
+  Instant next_sample_time_;
   Instant retry_time_;
   std::optional<Instant> last_join_time_;
   Instant first_join_time_;  // The start of the joins that followed each other within join_delay.

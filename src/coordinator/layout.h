@@ -5,8 +5,8 @@
 #include <optional>
 #include <vector>
 
-#include "coordinator/census.h"
 #include "coordinator/kd_tree.h"
+#include "coordinator/load_sampler.h"
 #include "coordinator/slow_node_detector.h"
 
 namespace nimbara::coordinator {
@@ -15,7 +15,7 @@ struct Leaf {
   PartitionId id{};  // 0 if the partition is new.
   SessionId session{};
   Rectangle area;
-  std::span<Sample> samples;  // Owned by the Census; empty after a merge.
+  std::span<Sample> samples;  // Owned by the LoadSampler; empty after a merge.
   std::int64_t weight = 0;
   std::size_t player_count = 0;
   double utilization = 0;  // Step cost divided by step duration.

@@ -59,7 +59,7 @@ std::optional<Cut> find_cost_cut(const Layout& layout, const Leaf& leaf, std::in
 
 }  // namespace
 
-void relieve_node(Layout& layout, SessionId session, std::int64_t min_width) {
+void rebalance_node(Layout& layout, SessionId session, std::int64_t min_width) {
   const std::vector<std::size_t> indexes = layout.collect_leaf_indexes(session);
   if (indexes.empty()) return;
   const std::size_t costliest_index = std::ranges::max(

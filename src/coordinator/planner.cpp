@@ -92,7 +92,7 @@ void Planner::place_new_nodes(Layout& layout) const { fill_empty_nodes(layout, m
 
 void Planner::improve_layout(Layout& layout, Instant now) {
   const std::vector<PartitionPair> merge_candidates = update_merge_candidates(layout, now);
-  relieve_overloaded_nodes(layout, now);
+  rebalance_overloaded_nodes(layout, now);
   split_crowds(layout);
   move_crowd_to_near_node(layout);
   balance_nodes(layout, now);
@@ -103,7 +103,7 @@ void Planner::improve_layout(Layout& layout, Instant now) {
   }
 }
 
-void Planner::relieve_overloaded_nodes(Layout& layout, Instant now) {
+void Planner::rebalance_overloaded_nodes(Layout& layout, Instant now) {
   std::map<SessionId, Instant> start_times;
   for (const auto& [session, node] : layout.get_nodes()) {
     if (node.utilization < overload_utilization) continue;
@@ -111,7 +111,7 @@ void Planner::relieve_overloaded_nodes(Layout& layout, Instant now) {
   }
   overload_start_times_ = std::move(start_times);
   for (const auto& [session, start_time] : overload_start_times_) {
-    if (now - start_time >= options_.overload_delay) relieve_node(layout, session, min_width_);
+    if (now - start_time >= options_.overload_delay) rebalance_node(layout, session, min_width_);
   }
 }
 

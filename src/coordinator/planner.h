@@ -24,7 +24,7 @@ class Planner {
  private:
   using PartitionPair = std::pair<PartitionId, PartitionId>;
 
-  void relieve_overloaded_nodes(Layout& layout, Instant now);
+  void rebalance_overloaded_nodes(Layout& layout, Instant now);
   void split_crowds(Layout& layout) const;
   void move_crowd_to_near_node(Layout& layout) const;
   void balance_nodes(Layout& layout, Instant now);

@@ -70,7 +70,7 @@ std::optional<proto::FromReplica> LogLink::handle_message(ConnectionId connectio
 }
 
 void LogLink::handle_disconnect(ConnectionId connection) {
-  forget_connection(connection, redial_delay);
+  unregister_connection(connection, redial_delay);
 }
 
 Instant LogLink::poll() {
@@ -248,10 +248,10 @@ void LogLink::remove_replicas(const std::function<bool(const Replica&)>& is_obso
 
 void LogLink::close_connection(ConnectionId connection, Duration delay) {
   environment_.close(connection);
-  forget_connection(connection, delay);
+  unregister_connection(connection, delay);
 }
 
-void LogLink::forget_connection(ConnectionId connection, Duration delay) {
+void LogLink::unregister_connection(ConnectionId connection, Duration delay) {
   const auto replica = std::ranges::find(replicas_, connection, &Replica::connection);
   if (replica == replicas_.end()) return;
   replica->connection = {};

@@ -86,7 +86,7 @@ class LogLink {
   void remove_replicas(const std::function<bool(const Replica&)>& is_obsolete);
   // `delay` is the time until the next dial.
   void close_connection(ConnectionId connection, Duration delay);
-  void forget_connection(ConnectionId connection, Duration delay);
+  void unregister_connection(ConnectionId connection, Duration delay);
 
   Environment& environment_;
   ShardFilter shard_filter_;

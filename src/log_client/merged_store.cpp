@@ -7,7 +7,7 @@ namespace nimbara {
 bool MergedStore::apply_update(ShardId shard, FeedSubscription& subscription,
                                const proto::FeedUpdate& update) {
   if (!subscription.accept_update(update)) return false;
-  if (is_merging_ && subscription.take_record_loss()) forget_lost_state(shard);
+  if (is_merging_ && subscription.take_record_loss()) discard_lost_state(shard);
   ++update_count_;
   is_merging_ ? merge_update(shard, subscription, update) : copy_update(subscription, update);
   return true;
@@ -75,9 +75,7 @@ void MergedStore::drop_shard(ShardId shard) {
   }
 }
 
-void MergedStore::forget_old_removals() {
-  old_removed_epochs_ = std::exchange(removed_epochs_, {});
-}
+void MergedStore::prune_removals() { old_removed_epochs_ = std::exchange(removed_epochs_, {}); }
 
 std::optional<ShardId> MergedStore::get_source(ObjectIndex index) const {
   if (!is_merging_) {
@@ -134,7 +132,7 @@ bool MergedStore::is_outdated(const proto::Object& root) const {
 }
 
 // The epochs and ticks of lost records would make the recovered copies appear outdated.
-void MergedStore::forget_lost_state(ShardId shard) {
+void MergedStore::discard_lost_state(ShardId shard) {
   drop_shard(shard);
   for (const Object& object : get_store().get_elements()) {
     if (object.id == ObjectId{} || !object.is_root()) continue;

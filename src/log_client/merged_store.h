@@ -63,7 +63,7 @@ class MergedStore {
   void drop_shard(ShardId shard);
   // Forgets the epochs of the roots that were removed before the previous call. Call it only after
   // every feed has caught up with the time of that call.
-  void forget_old_removals();
+  void prune_removals();
 
   [[nodiscard]] const ObjectStore& get_store() const { return store_.get_store(); }
   [[nodiscard]] std::optional<ShardId> get_source(ObjectIndex index) const;
@@ -102,7 +102,7 @@ class MergedStore {
   void copy_update(const FeedSubscription& subscription, const proto::FeedUpdate& update);
   void merge_update(ShardId shard, const FeedSubscription& subscription,
                     const proto::FeedUpdate& update);
-  void forget_lost_state(ShardId shard);
+  void discard_lost_state(ShardId shard);
   void merge_upserts(ShardId shard, const FeedSubscription& subscription,
                      const proto::FeedUpdate& update);
   [[nodiscard]] bool can_keep_private_state(const proto::Object& lent_root) const;

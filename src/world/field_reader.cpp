@@ -48,7 +48,7 @@ std::optional<proto::Value> convert_value(const toml::node& node, std::size_t de
   return value;
 }
 
-// Returns the zero value of `type` if the key is absent or has a mistake.
+// Returns the zero value of `type` if the key is absent or has an error.
 proto::Value read_value(Section& section, std::string_view key, Field::Type type) {
   constexpr double max_number = std::numeric_limits<double>::max();
   proto::Value value;

@@ -12,7 +12,7 @@ struct StateSections {
   proto::ServerState server_state;
 };
 
-// Returns the id that the value at `key` names, or 0 after a mistake.
+// Returns the id that the value at `key` names, or 0 after an error.
 using ReferenceReader = std::function<std::uint64_t(Section& section, std::string_view key)>;
 
 // Reads `type` and `default`.
@@ -21,7 +21,7 @@ using ReferenceReader = std::function<std::uint64_t(Section& section, std::strin
 // Both read the table `fields` of `section`.
 void read_field_definitions(Section& section, proto::TypeDefinition& type);
 // Stores each value that differs from its default in the section of its visibility. Without
-// `read_reference`, a value of an object field is a mistake.
+// `read_reference`, a value of an object field is an error.
 void read_field_values(Section& section, const proto::TypeDefinition& type, StateSections& state,
                        const ReferenceReader& read_reference);
 

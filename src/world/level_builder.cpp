@@ -5,7 +5,7 @@
 #include "game/transaction/constants.h"
 #include "level/level_codec.h"
 #include "protocol/codec/conversions.h"
-#include "world/mistake.h"
+#include "world/validation_error.h"
 
 namespace nimbara::world {
 namespace {

@@ -4,8 +4,8 @@
 
 #include "level/importer.h"
 #include "level/level_codec.h"
-#include "world/mistake.h"
 #include "world/saved_file.h"
+#include "world/validation_error.h"
 
 namespace nimbara::world {
 namespace {

@@ -26,7 +26,7 @@ class ObjectReader {
   [[nodiscard]] bool has_type(std::string_view name) const {
     return std::ranges::count(type_names_, name) > 0;
   }
-  // Returns nullptr after a mistake, which is reported.
+  // Returns nullptr after an error, which is reported.
   [[nodiscard]] const proto::TypeDefinition* find_type(Section& section) const;
   // Returns the root and its contents, which are numbered from 1. A character may lack a pose.
   [[nodiscard]] Placement read_root(Section& section, const proto::TypeDefinition& type);

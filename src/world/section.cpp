@@ -21,18 +21,18 @@ bool is_valid_name(std::string_view name) {
 
 }  // namespace
 
-Section::Section(const toml::table& table, std::string file, std::vector<Mistake>& mistakes,
+Section::Section(const toml::table& table, std::string file, std::vector<ValidationError>& errors,
                  std::string path, std::string name)
     : table_(table),
       file_(std::move(file)),
-      mistakes_(mistakes),
+      errors_(errors),
       path_(std::move(path)),
       name_(std::move(name)) {}
 
 void Section::report(std::string_view key, std::string_view cause) {
   const toml::node* node = table_.get(key);
   const std::size_t line = (node != nullptr ? node->source() : table_.source()).begin.line;
-  mistakes_.push_back({file_, line, fmt::format("{}: {}", get_key_path(key), cause)});
+  errors_.push_back({file_, line, fmt::format("{}: {}", get_key_path(key), cause)});
 }
 
 void Section::report_unknown_keys() {
@@ -126,7 +126,7 @@ void Section::visit_named_tables(std::string_view key, const Visitor& visitor) {
   const toml::node* node = find_node(
       key, toml::node_type::table, fmt::format("tables, each headed [{}.NAME]", get_key_path(key)));
   if (node == nullptr) return;
-  Section parent(*node->as_table(), file_, mistakes_, get_key_path(key));
+  Section parent(*node->as_table(), file_, errors_, get_key_path(key));
   for (const auto& [name, child] : parent.table_) {
     if (!is_valid_name(name.str())) {
       parent.report(name.str(), fmt::format("a name has 1 to {} bytes of letters, digits, _ and -",
@@ -145,7 +145,7 @@ std::string Section::get_key_path(std::string_view key) const {
 
 void Section::visit_child(const toml::table& table, std::string path, std::string_view name,
                           const Visitor& visitor) {
-  Section child(table, file_, mistakes_, std::move(path), std::string(name));
+  Section child(table, file_, errors_, std::move(path), std::string(name));
   visitor(child);
   child.report_unknown_keys();
 }

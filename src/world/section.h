@@ -6,7 +6,7 @@
 #include <functional>
 #include <optional>
 
-#include "world/mistake.h"
+#include "world/validation_error.h"
 
 namespace nimbara::world {
 
@@ -16,24 +16,24 @@ struct Range {
   Number max{};
 };
 
-// A bad value is recorded as a mistake and then treated as absent, so that one pass finds them all.
+// A bad value is recorded as an error and then treated as absent, so that one pass finds them all.
 // The keys that the caller asks for are the known ones.
 class Section {
  public:
   using Visitor = std::function<void(Section&)>;
 
   // `path` names the table in messages, as in "placements.bank"; `name` is its own key.
-  Section(const toml::table& table, std::string file, std::vector<Mistake>& mistakes,
+  Section(const toml::table& table, std::string file, std::vector<ValidationError>& errors,
           std::string path = {}, std::string name = {});
 
   [[nodiscard]] const toml::table& get_table() const { return table_; }
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] const std::string& get_file() const { return file_; }
-  // Records a mistake at `key`, or at the table if the key is empty or absent.
+  // Records an error at `key`, or at the table if the key is empty or absent.
   void report(std::string_view key, std::string_view cause);
   // Call it after the last read.
   void report_unknown_keys();
-  // For a table whose keys can't be judged after an earlier mistake.
+  // For a table whose keys can't be judged after an earlier error.
   void accept_unknown_keys() { accepts_unknown_keys_ = true; }
   void require_key(std::string_view key);
 
@@ -64,7 +64,7 @@ class Section {
 
   const toml::table& table_;
   std::string file_;
-  std::vector<Mistake>& mistakes_;
+  std::vector<ValidationError>& errors_;
   std::string path_;
   std::string name_;
   std::vector<std::string> known_keys_;

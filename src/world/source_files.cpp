@@ -7,8 +7,8 @@
 #include <set>
 
 #include "net/files.h"
-#include "world/mistake.h"
 #include "world/saved_file.h"
+#include "world/validation_error.h"
 
 namespace nimbara::world {
 namespace {
@@ -63,22 +63,22 @@ std::set<std::string> list_source_paths(const fs::path& directory) {
 
 SourceFiles read_files(const fs::path& directory, const std::set<std::string>& paths) {
   SourceFiles files;
-  std::vector<Mistake> mistakes;
+  std::vector<ValidationError> errors;
   std::uintmax_t total_byte_count = 0;
   for (const std::string& path : paths) {
     try {
       total_byte_count += fs::file_size(directory / path);
       if (total_byte_count > max_total_byte_count) {
-        mistakes.push_back(
+        errors.push_back(
             {path, 0, fmt::format("the world files exceed {} bytes", max_total_byte_count)});
         break;
       }
       files[path] = read_saved_file(directory / path);
     } catch (const std::system_error& error) {
-      mistakes.push_back({path, 0, "cannot read the file: " + error.code().message()});
+      errors.push_back({path, 0, "cannot read the file: " + error.code().message()});
     }
   }
-  if (!mistakes.empty()) throw InvalidWorld(std::move(mistakes));
+  if (!errors.empty()) throw InvalidWorld(std::move(errors));
   return files;
 }
 

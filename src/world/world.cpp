@@ -90,7 +90,7 @@ class WorldParser {
   World parse(const SourceFiles& files) && {
     parse_documents(files);
     // Without one of the files, the names that it defines would be reported as well.
-    if (!mistakes_.empty()) throw InvalidWorld(std::move(mistakes_));
+    if (!errors_.empty()) throw InvalidWorld(std::move(errors_));
     read_settings();
     read_world_fields();
     read_instances();
@@ -98,9 +98,9 @@ class WorldParser {
     read_objects();
     read_removed_placements();
     for (Section& root : roots_) root.report_unknown_keys();
-    world_.create_handler_counts = add_scripts(files, world_.content, mistakes_);
+    world_.create_handler_counts = add_scripts(files, world_.content, errors_);
     check_definition_size();
-    if (!mistakes_.empty()) throw InvalidWorld(std::move(mistakes_));
+    if (!errors_.empty()) throw InvalidWorld(std::move(errors_));
     return std::move(world_);
   }
 
@@ -109,22 +109,22 @@ class WorldParser {
     for (const auto& [path, text] : files) {
       if (!is_definition_file(path)) continue;
       try {
-        Section& root = roots_.emplace_back(documents_.emplace_back(parse_toml_document(text)),
-                                            path, mistakes_);
+        Section& root =
+            roots_.emplace_back(documents_.emplace_back(parse_toml_document(text)), path, errors_);
         if (path == main_file_name) main_root_ = &root;
       } catch (const toml::parse_error& error) {
-        mistakes_.push_back({path, error.source().begin.line, std::string(error.description())});
+        errors_.push_back({path, error.source().begin.line, std::string(error.description())});
       }
     }
     if (!files.contains(std::string(main_file_name))) {
-      mistakes_.push_back({std::string(main_file_name), 0, "the file is missing"});
+      errors_.push_back({std::string(main_file_name), 0, "the file is missing"});
     }
   }
 
   // Visits the table `key` of world.toml, or an empty one so that the defaults apply.
   void visit_settings(std::string_view key, const Section::Visitor& visitor) {
     const toml::table empty_table;
-    Section defaults(empty_table, std::string(main_file_name), mistakes_);
+    Section defaults(empty_table, std::string(main_file_name), errors_);
     visitor(defaults);
     main_root_->visit_table(key, visitor);
   }
@@ -276,7 +276,7 @@ class WorldParser {
     }
     for (const std::string& key : retired_keys) {
       if (!world_.placements.contains(key)) continue;
-      mistakes_.push_back(
+      errors_.push_back(
           {std::string(main_file_name), 0,
            fmt::format("placements.{} exists, although removed_placements or a former_key names it",
                        key)});
@@ -289,13 +289,13 @@ class WorldParser {
       byte_count += key.size() + placement_key_overhead_byte_count;
     }
     if (byte_count <= max_definition_byte_count) return;
-    mistakes_.push_back({std::string(main_file_name), 0,
-                         fmt::format("the buildings, types, scripts and placement keys take {} "
-                                     "bytes; the limit is {}",
-                                     byte_count, max_definition_byte_count)});
+    errors_.push_back({std::string(main_file_name), 0,
+                       fmt::format("the buildings, types, scripts and placement keys take {} "
+                                   "bytes; the limit is {}",
+                                   byte_count, max_definition_byte_count)});
   }
 
-  std::vector<Mistake> mistakes_;
+  std::vector<ValidationError> errors_;
   std::deque<toml::table> documents_;
   std::deque<Section> roots_;
   Section* main_root_ = nullptr;

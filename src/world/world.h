@@ -39,7 +39,7 @@ struct World {
   [[nodiscard]] proto::WorldDefinition make_initial_definition() const;
 };
 
-// Both throw InvalidWorld, which lists every mistake.
+// Both throw InvalidWorld, which lists every error.
 [[nodiscard]] World parse_world(const SourceFiles& files);
 [[nodiscard]] World load_world(const std::filesystem::path& directory);
 

@@ -75,7 +75,7 @@ void ImpairedNetwork::deliver_incoming(Player& player) {
   player.set_duplication(is_impairing(now) ? profile_.duplicate_input_percent / 100 : 0,
                          profile_.duplicate_delay_ms, random_);
   while (const std::optional<Event> event = incoming_.take_due_event(now)) {
-    if (event->type == Event::Type::disconnect) forget_connection(event->connection);
+    if (event->type == Event::Type::disconnect) unregister_connection(event->connection);
     player.handle_event(*event);
   }
 }
@@ -85,7 +85,7 @@ Instant ImpairedNetwork::send_outgoing() {
     if (event->type == Event::Type::message) {
       environment_.send(event->connection, std::move(event->message));
     } else {
-      forget_connection(event->connection);
+      unregister_connection(event->connection);
       environment_.close(event->connection);
     }
   }
@@ -113,7 +113,7 @@ void ImpairedNetwork::close(ConnectionId connection) {
   outgoing_.queue_event({Event::Type::disconnect, connection}, draw_due_time(get_time(), 0));
 }
 
-void ImpairedNetwork::forget_connection(ConnectionId connection) {
+void ImpairedNetwork::unregister_connection(ConnectionId connection) {
   incoming_.streams.erase(connection);
   outgoing_.streams.erase(connection);
 }

@@ -63,7 +63,7 @@ class ImpairedNetwork final : public Environment {
 
   [[nodiscard]] bool is_impairing(Instant time) const;
   [[nodiscard]] Instant draw_due_time(Instant time, double batch_interval_s);
-  void forget_connection(ConnectionId connection);
+  void unregister_connection(ConnectionId connection);
 
   Environment& environment_;
   const Workload& workload_;

@@ -77,8 +77,8 @@ ApplyResult Authority::apply(LogIndex index, const proto::Record& record) {
   }
   extend_lineage(index, record, state_.metadata.lineage);
   pack_dormant_groups(result, state_.store);
-  if (record.has_create_world()) tally_ = ObjectTally(state_.store);
-  tally_.count_changes(state_.store, result);
+  if (record.has_create_world()) live_objects_ = LiveObjectIndex(state_.store);
+  live_objects_.count_changes(state_.store, result);
   if (is_bug_planted("checkpoint_cuts_a_trade")) planted_last_changes_ = result.changes;
   return result;
 }

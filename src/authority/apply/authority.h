@@ -1,7 +1,7 @@
 // The replicated state machine of a shard: objects, grants, sessions and messages.
 #pragma once
 
-#include "authority/apply/object_tally.h"
+#include "authority/apply/live_object_index.h"
 #include "authority/apply/record_applier.h"
 #include "protocol/codec/rules_version.h"
 
@@ -13,7 +13,7 @@ class Authority {
   Authority() = default;
   // Throws std::runtime_error if `state` is inconsistent or needs newer rules.
   explicit Authority(const proto::ShardState& state)
-      : state_(load_authority_state(state)), tally_(state_.store) {}
+      : state_(load_authority_state(state)), live_objects_(state_.store) {}
 
   // Deterministic. A rejected record changes only the index and the world time, and closes the
   // session of a SessionRecord. Throws std::runtime_error if the record activates newer rules.
@@ -36,7 +36,7 @@ class Authority {
     return state_.find_foreign_district(root);
   }
   [[nodiscard]] const AuthorityState& get_state() const { return state_; }
-  [[nodiscard]] const ObjectTally& get_tally() const { return tally_; }
+  [[nodiscard]] const LiveObjectIndex& get_live_objects() const { return live_objects_; }
   // The objects are copied into `buffer`, which is fastest if it has a recent copy of them.
   [[nodiscard]] AuthoritySnapshot take_snapshot(std::vector<Object> buffer = {}) const;
 
@@ -47,7 +47,7 @@ class Authority {
   void apply_session_record(const proto::SessionRecord& record, ApplyResult& result);
 
   AuthorityState state_;
-  ObjectTally tally_;
+  LiveObjectIndex live_objects_;
   OperationObserver observer_;
   std::vector<ApplyResult::Change> planted_last_changes_;  // See core/planted_bugs.h.
 };

@@ -297,8 +297,8 @@ ParsedAction parse_action(ObjectId actor, std::string_view bytes, bool is_privil
 proto::ActionResult run_action(Transaction& transaction, const ParsedAction& parsed) {
   proto::ActionResult result;
   result.set_sequence(transaction.get_record().action_sequence());
-  result.set_code(
-      transaction.attempt([&] { result.set_object(to_number(run_rule(transaction, parsed))); }));
+  result.set_code(transaction.try_apply_rule(
+      [&] { result.set_object(to_number(run_rule(transaction, parsed))); }));
   transaction.get_record().set_action(parsed.name);
   transaction.get_record().set_result(result.code());
   return result;

@@ -45,7 +45,7 @@ void receive_message(Transaction& transaction, MessageId id, std::span<const Vec
       transaction.get_store().get_messages().at(id);
   proto::MessagePayload payload;
   if (!payload.ParseFromString(message->payload())) payload.Clear();
-  const proto::ResultCode code = transaction.attempt([&] {
+  const proto::ResultCode code = transaction.try_apply_rule([&] {
     transaction.consume_message(id, /*is_refused=*/false);
     apply_payload(transaction, *message, payload, path);
   });

@@ -77,7 +77,7 @@ class Transaction {
 
   // Runs `rule`. If it throws Refusal, undoes the whole transaction and returns the code.
   template <typename Rule>
-  [[nodiscard]] proto::ResultCode attempt(const Rule& rule) {
+  [[nodiscard]] proto::ResultCode try_apply_rule(const Rule& rule) {
     try {
       rule();
       require(record_.ByteSizeLong() <= max_transaction_byte_count, proto::RESULT_LIMIT_EXCEEDED);

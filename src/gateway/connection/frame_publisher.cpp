@@ -180,7 +180,7 @@ void FramePublisher::send_frame(const FramePlan& plan, const Object& character,
   if (std::exchange(sent_world_field_change_count_, world_fields.get_change_count()) !=
       world_fields.get_change_count())
     frame.set_world_fields(world_fields.get_encoding());
-  positions_.forget_reached_positions();
+  positions_.erase_reached_positions();
   view_.write_frame(scratch.workspace, plan, character, *viewpoint_, frame);
   if (plan.is_first_frame && !is_resumed_ && !context_.feeds.world.has_private_state(character))
     private_view_.write_lent_character(character, frame);

@@ -33,7 +33,7 @@ void CityMirror::check_removal_memory(Instant now) {
     if (feed.link.has_leader() && (feed.monitor.is_stalled() || feed.monitor.is_lagging(now)))
       return;
   }
-  store_.forget_old_removals();
+  store_.prune_removals();
   forget_time_ = now + removal_retention;
 }
 

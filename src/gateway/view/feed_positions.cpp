@@ -31,7 +31,7 @@ bool FeedPositions::can_start_view(std::span<const ShardId> shards, Instant now)
          std::ranges::all_of(shards, is_current_or_stalled);
 }
 
-void FeedPositions::forget_reached_positions() {
+void FeedPositions::erase_reached_positions() {
   std::erase_if(minimum_indexes_, [&](const auto& entry) { return is_reached(entry.first); });
 }
 

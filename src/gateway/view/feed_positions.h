@@ -24,7 +24,7 @@ class FeedPositions {
   // between their feeds. The view's topics must be ready.
   [[nodiscard]] bool can_start_view(std::span<const ShardId> shards, Instant now);
   // Call it for each frame.
-  void forget_reached_positions();
+  void erase_reached_positions();
   // Returns false while the copy may be outdated, so that it must not enter the view. The result is
   // equal for roots with equal origin keys.
   [[nodiscard]] bool is_copy_recent(ObjectIndex index) const;

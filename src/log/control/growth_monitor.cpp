@@ -16,7 +16,7 @@ GrowthMonitor::GrowthMonitor(const Authority& authority, SessionTable& sessions,
                              RestrictionRelay& relay, DormantWaker& waker,
                              const GrowthLimits& limits)
     : store_(authority.get_store()),
-      tally_(authority.get_tally()),
+      live_objects_(authority.get_live_objects()),
       indexes_(authority.get_state().indexes),
       rows_(authority.get_state().rows),
       transfers_(authority.get_metadata().transfers),
@@ -50,7 +50,7 @@ Instant GrowthMonitor::poll(Instant now) {
   const std::size_t hard_limit = get_hard_limit(limits_);
   // Dormant groups don't restrict waking, because only waking lets anybody delete them.
   const std::size_t wakeable_byte_count =
-      hard_limit - std::min(hard_limit, tally_.get_byte_count());
+      hard_limit - std::min(hard_limit, live_objects_.get_byte_count());
   if (std::exchange(has_new_messages_, false) || now >= next_check_time_) {
     next_check_time_ = now + check_interval;
     proto::GrowthRestrictions restrictions = make_message_restrictions();
@@ -92,7 +92,7 @@ std::size_t GrowthMonitor::get_backlog_byte_count() const {
 }
 
 std::size_t GrowthMonitor::get_state_byte_count() const {
-  return tally_.get_byte_count() + store_.get_dormant_table().get_byte_count() +
+  return live_objects_.get_byte_count() + store_.get_dormant_table().get_byte_count() +
          indexes_.get_byte_count() + rows_.get_pages().get_byte_count() + total_sealed_byte_count_ +
          get_backlog_byte_count();
 }

@@ -32,7 +32,7 @@ class GrowthMonitor {
   [[nodiscard]] proto::GrowthRestrictions make_message_restrictions() const;
 
   const ObjectStore& store_;
-  const ObjectTally& tally_;
+  const LiveObjectIndex& live_objects_;
   const IndexSet& indexes_;
   const RowTable& rows_;
   const TransferState& transfers_;

@@ -38,9 +38,9 @@ void add_partitions(const ShardMetadata& metadata, const coordinator::Coordinato
 }
 
 void count_objects(const Authority& authority, proto::Status& status) {
-  const ObjectTally& tally = authority.get_tally();
+  const LiveObjectIndex& live_objects = authority.get_live_objects();
   for (proto::Status::Partition& partition : *status.mutable_partitions()) {
-    const auto totals = tally.get_totals(PartitionId{partition.partition().id()});
+    const auto totals = live_objects.get_totals(PartitionId{partition.partition().id()});
     partition.set_root_count(totals.root_count);
     partition.set_player_count(totals.player_count);
   }
@@ -53,7 +53,7 @@ void count_objects(const Authority& authority, proto::Status& status) {
     }
   });
   for (proto::Status::Node& node : *status.mutable_nodes()) {
-    const auto totals = tally.get_totals(SessionId{node.session()});
+    const auto totals = live_objects.get_totals(SessionId{node.session()});
     node.set_object_count(totals.object_count);
     node.set_moving_object_count(
         std::min(moving_counts[SessionId{node.session()}], totals.root_count));

@@ -20,7 +20,8 @@ void write_character(const Object& character, proto::PlayerSlot& slot) {
 void SlotReporter::handle_query(const proto::SlotQuery& query) {
   for (const proto::PlayerSlot& slot : query.slots()) {
     const ObjectId id{slot.character()};
-    if (!query.ends_logins() && authority_.get_tally().get_online_players().contains(id)) continue;
+    if (!query.ends_logins() && authority_.get_live_objects().get_online_players().contains(id))
+      continue;
     const Object* character = authority_.get_store().find(id);
     if (character == nullptr) continue;
     const proto::InputState& state = character->data->input();
@@ -77,7 +78,7 @@ Instant SlotReporter::poll(Instant now) {
 }
 
 void SlotReporter::report_online_characters(Instant now) {
-  const HashSet<ObjectId>& online_ids = authority_.get_tally().get_online_players();
+  const HashSet<ObjectId>& online_ids = authority_.get_live_objects().get_online_players();
   if (unreported_characters_.empty())
     unreported_characters_.assign(online_ids.begin(), online_ids.end());
   for (int count = 0; count < max_slice_size && !unreported_characters_.empty(); ++count) {

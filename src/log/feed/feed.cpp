@@ -206,7 +206,7 @@ void Feed::apply_request(Subscriber& subscriber, const proto::Subscribe& subscri
   }
   for (const proto::Topic& message : subscribe.removed()) {
     const Topic topic = from_proto(message);
-    if (!subscriber.topics.contains(topic)) copy.forget_topic(topic);
+    if (!subscriber.topics.contains(topic)) copy.remove_topic(topic);
   }
   if (!subscriber.is_synchronized) {
     if (subscriber.copies.get_purpose() == Purpose::reset) {

@@ -12,7 +12,7 @@ bool TopicCopy::await_topic(const Topic& topic) {
   return !topics_.contains(topic) && awaited_topics_.insert(topic).second;
 }
 
-void TopicCopy::forget_topic(const Topic& topic) {
+void TopicCopy::remove_topic(const Topic& topic) {
   topics_.erase(topic);
   awaited_topics_.erase(topic);
 }

@@ -14,7 +14,7 @@ class TopicCopy {
   // Returns true, and awaits `topic`, unless the copy has it or awaits it already.
   [[nodiscard]] bool await_topic(const Topic& topic);
   // Its members may then become outdated.
-  void forget_topic(const Topic& topic);
+  void remove_topic(const Topic& topic);
   // Takes only the topics that it awaits.
   void add_contents(TopicContents contents);
   // Call it for each FeedProgress with an entry.

@@ -25,7 +25,7 @@ InputRouter::InputRouter(const Authority& authority, SessionTable& sessions, Dor
 std::optional<proto::FromReplica> InputRouter::route_inputs(proto::Inputs& inputs) {
   std::string_view moves = inputs.moves();
   while (const std::optional<PackedMove> move = take_packed_move(moves)) {
-    if (authority_.get_tally().find_owner(move->character) == SessionId{}) continue;
+    if (authority_.get_live_objects().find_owner(move->character) == SessionId{}) continue;
     note_input(move->character);
     *resolved_inputs_.mutable_moves() += move->bytes;
   }
@@ -130,7 +130,7 @@ void InputRouter::flush_inputs(Instant now) {
 }
 
 std::optional<SessionId> InputRouter::find_new_owner(ObjectId character) const {
-  const SessionId owner = authority_.get_tally().find_owner(character);
+  const SessionId owner = authority_.get_live_objects().find_owner(character);
   if (!sessions_.is_attached(owner) || sessions_.has_unsent_grants(owner) ||
       authority_.get_store().get(character).grant_index != authority_.get_metadata().index) {
     return std::nullopt;
@@ -147,7 +147,7 @@ void InputRouter::note_input(ObjectId character) {
 }
 
 void InputRouter::set_route(ObjectId character, RouteUpdate& update) {
-  const SessionId owner = authority_.get_tally().find_owner(character);
+  const SessionId owner = authority_.get_live_objects().find_owner(character);
   if (std::exchange(routes_[character], owner) != owner)
     update.routes.emplace_back(character, owner);
   if (owner == SessionId{}) routes_.erase(character);

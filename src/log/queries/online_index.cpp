@@ -3,7 +3,7 @@
 namespace nimbara::shard {
 
 OnlineIndex::OnlineIndex(const Authority& authority) : store_(authority.get_store()) {
-  for (const ObjectId id : authority.get_tally().get_online_players()) refresh_object(id);
+  for (const ObjectId id : authority.get_live_objects().get_online_players()) refresh_object(id);
 }
 
 void OnlineIndex::handle_applied(const ApplyResult& result) {

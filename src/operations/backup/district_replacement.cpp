@@ -9,7 +9,7 @@ namespace nimbara::backup {
 namespace {
 
 std::size_t get_state_byte_count(const Authority& shard) {
-  return shard.get_tally().get_byte_count() +
+  return shard.get_live_objects().get_byte_count() +
          shard.get_store().get_dormant_table().get_byte_count() +
          shard.get_state().indexes.get_byte_count();
 }

@@ -36,7 +36,7 @@ class Planner {
       }
     }
     for (const auto& [name, account] : accounts) number_characters(name, account);
-    if (!mistakes_.empty()) throw InvalidImport(std::move(mistakes_));
+    if (!errors_.empty()) throw InvalidImport(std::move(errors_));
     return std::move(plan_);
   }
 
@@ -128,7 +128,7 @@ class Planner {
     }
     for (const std::size_t index : plan_.new_row_indexes) missing.erase(set_.rows[index].row_key);
     for (const auto& [row_key, reference] : missing) {
-      mistakes_.push_back(set_.make_mistake(
+      errors_.push_back(set_.make_error(
           reference->origin, fmt::format("neither the files nor an earlier import have the {}",
                                          reference->description)));
     }
@@ -163,7 +163,7 @@ class Planner {
   }
 
   void report_row(std::size_t row_index, std::string cause) {
-    mistakes_.push_back(set_.make_mistake(set_.rows[row_index].origin, std::move(cause)));
+    errors_.push_back(set_.make_error(set_.rows[row_index].origin, std::move(cause)));
   }
 
   const RowSet& set_;
@@ -172,7 +172,7 @@ class Planner {
   std::uint64_t request_number_ = 0;
   proto::RowReply rows_;
   ImportPlan plan_;
-  std::vector<world::Mistake> mistakes_;
+  std::vector<world::ValidationError> errors_;
 };
 
 }  // namespace

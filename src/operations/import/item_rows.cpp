@@ -16,11 +16,8 @@ using ItemsByHolder = HashMap<std::string, std::vector<const ItemRow*>>;
 class ContentBuilder {
  public:
   ContentBuilder(ItemsByHolder& unattached_items, RowSet& set, std::size_t row_index,
-                 std::vector<world::Mistake>& mistakes)
-      : unattached_items_(unattached_items),
-        set_(set),
-        row_index_(row_index),
-        mistakes_(mistakes) {}
+                 std::vector<world::ValidationError>& errors)
+      : unattached_items_(unattached_items), set_(set), row_index_(row_index), errors_(errors) {}
 
   void complete_row() {
     message_.ParseFromString(root_.objects);
@@ -29,7 +26,7 @@ class ContentBuilder {
     root_.items_key = make_row_key(root_.row_key, fmt::to_string(fmt::join(item_hashes_, "")));
     root_.objects = message_.SerializeAsString();
     if (const std::string cause = find_exceeded_limit(); !cause.empty())
-      mistakes_.push_back(set_.make_mistake(root_.origin, "with the rows of its items, " + cause));
+      errors_.push_back(set_.make_error(root_.origin, "with the rows of its items, " + cause));
   }
 
  private:
@@ -82,7 +79,7 @@ class ContentBuilder {
   RowSet& set_;
   std::size_t row_index_;
   Row& root_ = set_.rows[row_index_];
-  std::vector<world::Mistake>& mistakes_;
+  std::vector<world::ValidationError>& errors_;
   proto::CreateRows::Row message_;
   std::vector<std::string_view> item_hashes_;
 };
@@ -90,16 +87,16 @@ class ContentBuilder {
 }  // namespace
 
 void attach_item_rows(const std::deque<ItemRow>& items, RowSet& set,
-                      std::vector<world::Mistake>& mistakes) {
+                      std::vector<world::ValidationError>& errors) {
   ItemsByHolder unattached_items;
   for (const ItemRow& item : items) unattached_items[item.holder.row_key].push_back(&item);
   for (std::size_t index = 0; index < set.rows.size(); ++index) {
     if (unattached_items.contains(set.rows[index].row_key))
-      ContentBuilder(unattached_items, set, index, mistakes).complete_row();
+      ContentBuilder(unattached_items, set, index, errors).complete_row();
   }
   for (const auto& [holder_key, orphans] : unattached_items) {
     const Reference& holder = orphans.front()->holder;
-    mistakes.push_back(set.make_mistake(
+    errors.push_back(set.make_error(
         holder.origin, fmt::format("holder: the files lack the {} or its outermost holder; import "
                                    "items in one command with their holder",
                                    holder.description)));

@@ -14,6 +14,6 @@ struct ItemRow {
 
 // Moves each item into the row of its root.
 void attach_item_rows(const std::deque<ItemRow>& items, RowSet& set,
-                      std::vector<world::Mistake>& mistakes);
+                      std::vector<world::ValidationError>& errors);
 
 }  // namespace nimbara::data_import

@@ -15,7 +15,7 @@ namespace {
 using world::Section;
 
 constexpr std::size_t max_row_count = 10'000'000;
-constexpr std::size_t max_mistake_count = 1'000;
+constexpr std::size_t max_error_count = 1'000;
 constexpr std::size_t max_id_byte_count = 256;
 // The key of a further character ends with a separator and two digits.
 constexpr std::size_t max_account_byte_count =
@@ -37,7 +37,7 @@ proto::TypeDefinition make_character_type(const proto::ObjectData& new_character
   return type;
 }
 
-// Returns an empty text if the key is absent or has a mistake.
+// Returns an empty text if the key is absent or has an error.
 std::string read_identifier(Section& section, std::string_view key, std::size_t max_byte_count) {
   const toml::node* node = section.find_node(key);
   if (node != nullptr && node->is_integer()) return std::to_string(node->ref<std::int64_t>());
@@ -74,41 +74,43 @@ void RowReader::read_file(const std::string& name, std::istream& stream,
   } else if (extension == ".jsonl" || extension == ".ndjson" || extension == ".json") {
     source = make_json_lines_source(stream);
   } else {
-    return mistakes_.push_back(
+    return errors_.push_back(
         {name, 0, "expected a name that ends with .jsonl, .ndjson, .json, .csv or .tsv"});
   }
   if (stream.peek() == std::istream::traits_type::eof())
-    return mistakes_.push_back({name, 0, "the file is empty"});
-  while (mistakes_.size() < max_mistake_count) {
-    const std::size_t previous_mistake_count = mistakes_.size();
+    return errors_.push_back({name, 0, "the file is empty"});
+  while (errors_.size() < max_error_count) {
+    const std::size_t previous_error_count = errors_.size();
     try {
       const std::optional<toml::table> table = source->read_row();
       if (!table) return;
       origin_.line = source->get_row_line();
-      Section section(*table, {}, mistakes_);
+      Section section(*table, {}, errors_);
       read_row(section);
     } catch (const InvalidRow& error) {
-      mistakes_.push_back({.cause = error.what()});
+      errors_.push_back({.cause = error.what()});
     }
-    for (world::Mistake& mistake : std::span(mistakes_).subspan(previous_mistake_count)) {
-      // A mistake of the whole row has an empty key path.
-      mistake = {name, source->get_row_line(),
-                 mistake.cause.substr(mistake.cause.starts_with(": ") ? 2 : 0)};
+    for (world::ValidationError& validation_error :
+         std::span(errors_).subspan(previous_error_count)) {
+      // An error of the whole row has an empty key path.
+      validation_error = {
+          name, source->get_row_line(),
+          validation_error.cause.substr(validation_error.cause.starts_with(": ") ? 2 : 0)};
     }
     if (handle_progress) handle_progress();
   }
 }
 
 RowSet RowReader::take_rows() && {
-  // A row with a mistake may be missing, and its items would be reported as well.
-  if (mistakes_.empty()) attach_item_rows(items_, set_, mistakes_);
-  if (!mistakes_.empty()) throw InvalidImport(std::move(mistakes_));
+  // A row with an error may be missing, and its items would be reported as well.
+  if (errors_.empty()) attach_item_rows(items_, set_, errors_);
+  if (!errors_.empty()) throw InvalidImport(std::move(errors_));
   return std::move(set_);
 }
 
 void RowReader::read_row(Section& section) {
   if (set_.rows.size() + items_.size() == max_row_count) {
-    throw InvalidImport({set_.make_mistake(
+    throw InvalidImport({set_.make_error(
         origin_, fmt::format("one command imports at most {} rows", max_row_count))});
   }
   has_references_ = false;

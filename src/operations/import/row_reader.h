@@ -25,7 +25,7 @@ class RowReader {
   void read_item(world::Section& section);
   // Returns the account.
   std::string read_character(world::Section& section, proto::Object& character);
-  // Returns nothing if the key is absent or has a mistake.
+  // Returns nothing if the key is absent or has an error.
   [[nodiscard]] std::optional<Reference> read_reference(world::Section& section,
                                                         std::string_view key) const;
   [[nodiscard]] std::uint64_t read_placeholder(world::Section& section, std::string_view key);
@@ -42,7 +42,7 @@ class RowReader {
   std::deque<ItemRow> items_;
   HashMap<std::string, Origin> origins_;                   // By row key.
   HashMap<std::string, std::uint32_t> reference_indexes_;  // By row key.
-  std::vector<world::Mistake> mistakes_;
+  std::vector<world::ValidationError> errors_;
   // These describe the row that is being read.
   Origin origin_;
   bool has_references_ = false;

@@ -6,7 +6,7 @@
 
 #include "authority/state/row_table.h"
 #include "protocol/record.pb.h"
-#include "world/mistake.h"
+#include "world/validation_error.h"
 
 namespace nimbara::data_import {
 
@@ -50,15 +50,15 @@ struct RowSet {
   std::vector<RowName> accounts;     // The accounts of the characters, in the order of the rows.
   std::vector<RowName> unique_keys;  // The keys of the other roots, and of items.
 
-  [[nodiscard]] world::Mistake make_mistake(Origin origin, std::string cause) const {
+  [[nodiscard]] world::ValidationError make_error(Origin origin, std::string cause) const {
     return {file_names[origin.file_index], origin.line, std::move(cause)};
   }
 };
 
 class InvalidImport : public std::runtime_error {
  public:
-  explicit InvalidImport(std::vector<world::Mistake> mistakes)
-      : runtime_error(world::format_mistakes("the import files", std::move(mistakes))) {}
+  explicit InvalidImport(std::vector<world::ValidationError> errors)
+      : runtime_error(world::format_errors("the import files", std::move(errors))) {}
 };
 
 }  // namespace nimbara::data_import

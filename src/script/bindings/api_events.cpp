@@ -17,7 +17,7 @@ std::vector<ObjectId> read_sent_items(lua_State* state, int index, const ObjectS
   if (lua_isnil(state, index)) return items;
   if (!lua_istable(state, index)) raise_error(state, "`items` must be a list of objects");
   for (; lua_geti(state, index, std::ssize(items) + 1) != LUA_TNIL; lua_pop(state, 1)) {
-    Sandbox::get(state).charge(std::ssize(items));
+    Sandbox::get(state).consume_instructions(std::ssize(items));
     const Object* item = store.find(read_object_id(state, lua_gettop(state)));
     game::require(
         item != nullptr && item->holder == sender && std::ranges::count(items, item->id) == 0,

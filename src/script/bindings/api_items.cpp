@@ -15,7 +15,7 @@ constexpr std::int64_t held_item_cost = 10;
 
 // Charges for a rule that looks at each item of `holder`.
 void charge_for_contents(lua_State* state, const ObjectStore& store, ObjectId holder) {
-  Sandbox::get(state).charge(held_item_cost * std::ssize(store.get_held_ids(holder)));
+  Sandbox::get(state).consume_instructions(held_item_cost * std::ssize(store.get_held_ids(holder)));
 }
 
 // An item that doesn't exist refuses like one in another holder. Stacks are compared and copied
@@ -99,7 +99,7 @@ int digest_item(lua_State* state, Invocation& invocation) {
   std::vector<ObjectId> ids = store.collect_contents(item.id);
   ids.push_back(item.id);
   for (const ObjectId id : ids) {
-    Sandbox::get(state).charge(held_item_cost + store.get(id).data->ByteSizeLong());
+    Sandbox::get(state).consume_instructions(held_item_cost + store.get(id).data->ByteSizeLong());
   }
   lua_pushinteger(state, static_cast<lua_Integer>(game::digest_goods(store, {&goods, 1})));
   return 1;
@@ -141,7 +141,8 @@ int merge_stacks(lua_State* state, Invocation& invocation) {
 int has_key(lua_State* state, Invocation& invocation) {
   const ObjectStore& store = invocation.get_transaction().get_store();
   const ObjectId holder = invocation.read_object(1).id;
-  Sandbox::get(state).charge(held_item_cost * std::ssize(store.collect_contents(holder)));
+  Sandbox::get(state).consume_instructions(held_item_cost *
+                                           std::ssize(store.collect_contents(holder)));
   lua_pushboolean(state, game::has_key(store, holder, read_name(state, 2)));
   return 1;
 }

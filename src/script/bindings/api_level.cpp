@@ -27,8 +27,9 @@ const game::Terrain& get_terrain(lua_State* state, Invocation& invocation) {
 }
 
 void charge_query(lua_State* state, std::size_t test_count, int search_node_count = 0) {
-  Sandbox::get(state).charge(query_cost + shape_test_cost * static_cast<std::int64_t>(test_count) +
-                             search_node_cost * search_node_count);
+  Sandbox::get(state).consume_instructions(query_cost +
+                                           shape_test_cost * static_cast<std::int64_t>(test_count) +
+                                           search_node_cost * search_node_count);
 }
 
 // A table without `instance` is in the instance of `start`.

@@ -35,7 +35,7 @@ int get_object(lua_State* state, Invocation& /*invocation*/) {
 }
 
 int find_by_key(lua_State* state, Invocation& invocation) {
-  Sandbox::get(state).charge(key_lookup_cost);
+  Sandbox::get(state).consume_instructions(key_lookup_cost);
   const std::optional<ObjectId> owner =
       invocation.get_host().request_key_owner(read_name(state, 1));
   if (!owner) invocation.wait_for_rerun();
@@ -141,7 +141,7 @@ int call_first_argument(lua_State* state) {
                               get_string(state, -1).ends_with("C stack overflow");
   if (has_overflowed)
     Sandbox::get(state).abort("the calls nest too deeply; the limit is about 200 levels");
-  Sandbox::get(state).charge(1);  // Passes an abort on.
+  Sandbox::get(state).consume_instructions(1);  // Passes an abort on.
   luaL_checkstack(state, LUA_MINSTACK, nullptr);
   lua_pushboolean(state, status == LUA_OK);
   lua_insert(state, 1);

@@ -23,7 +23,7 @@ proto::IndexPage fetch_page(lua_State* state, Invocation& invocation,
   const game::Transaction& transaction = invocation.get_transaction();
   invocation.save_bound_tables();
   const auto& touched_objects = transaction.get_editor().get_touched_objects();
-  Sandbox::get(state).charge(query_cost + field_cost * std::ssize(touched_objects));
+  Sandbox::get(state).consume_instructions(query_cost + field_cost * std::ssize(touched_objects));
   const auto find_key = [&](const Object* object) -> std::optional<std::string> {
     const auto key = object != nullptr ? make_query_key(query, *object) : std::nullopt;
     return key && is_in_range(query, *key) ? key : std::nullopt;
@@ -64,7 +64,7 @@ void push_entry(lua_State* state, const game::Content& content, const proto::Obj
   const proto::TypeDefinition* type = content.find_type(read_type_name(data));
   const auto& fields =
       (type != nullptr ? *type : proto::TypeDefinition::default_instance()).fields();
-  Sandbox::get(state).charge(
+  Sandbox::get(state).consume_instructions(
       field_cost * fields.size() +
       static_cast<std::int64_t>(data.ByteSizeLong() / bytes_per_instruction));
   lua_createtable(state, 0, 6);

@@ -148,7 +148,7 @@ void push_nearby_object(lua_State* state, const game::Content& content, const Ob
 }
 
 int find_nearby(lua_State* state, Invocation& invocation) {
-  Sandbox::get(state).charge(nearby_search_cost);
+  Sandbox::get(state).consume_instructions(nearby_search_cost);
   const Pose center = read_pose(state, 1);
   const ObjectId origin = lua_islightuserdata(state, 1) ? read_object_id(state, 1) : ObjectId{};
   const double radius_m = read_number(state, 2, "radius", 0, max_nearby_radius_m);

@@ -32,7 +32,7 @@ void TableSnapshots::append_reachable() {
   lua_pushvalue(state_, table);
   append_top();
   for (lua_pushnil(state_); lua_next(state_, table) != 0; append_top()) {
-    Sandbox::get(state_).charge(1);
+    Sandbox::get(state_).consume_instructions(1);
     lua_pushvalue(state_, -2);
     append_top();
   }
@@ -48,7 +48,7 @@ void TableSnapshots::restore_tables(lua_Integer offset) {
   const int storage = lua_gettop(state_);
   const int table = storage + 1;
   for (; offset < size_; lua_settop(state_, storage)) {
-    Sandbox::get(state_).charge(1);
+    Sandbox::get(state_).consume_instructions(1);
     lua_rawgeti(state_, storage, ++offset);
     for (lua_Integer index = offset + 1; lua_rawgeti(state_, storage, index) != LUA_TNIL;
          index += 2) {

@@ -42,7 +42,7 @@ Invocation& Invocation::get(lua_State* state) {
 }
 
 int Invocation::call_guarded(const std::function<int()>& function) {
-  sandbox_.charge(call_cost);
+  sandbox_.consume_instructions(call_cost);
   proto::ActionResult result;
   try {
     const int result_count = function();
@@ -51,8 +51,9 @@ int Invocation::call_guarded(const std::function<int()>& function) {
     for (; charged_operation_count_ < operations.size(); ++charged_operation_count_) {
       const proto::Operation& operation = operations[charged_operation_count_];
       has_removal |= operation.has_delete_object() || operation.has_send_message();
-      sandbox_.charge(operation_cost +
-                      static_cast<std::int64_t>(operation.ByteSizeLong() / bytes_per_instruction));
+      sandbox_.consume_instructions(
+          operation_cost +
+          static_cast<std::int64_t>(operation.ByteSizeLong() / bytes_per_instruction));
     }
     if (has_removal) unbind_removed_objects();
     return result_count;
@@ -67,7 +68,7 @@ int Invocation::call_guarded(const std::function<int()>& function) {
   }
   // The transaction has applied its operations again, to undo the refused one.
   if (result.code() == proto::RESULT_LIMIT_EXCEEDED)
-    sandbox_.charge(operation_cost * transaction_.get_savepoint().operation_count);
+    sandbox_.consume_instructions(operation_cost * transaction_.get_savepoint().operation_count);
   raise_refusal(state_, result);
 }
 
@@ -122,14 +123,14 @@ const Object* Invocation::find_object(ObjectId id) {
   const Object* object = store.find(id);
   if (object != nullptr) {
     const proto::ObjectData& data = *object->data;
-    sandbox_.charge(static_cast<std::int64_t>(
+    sandbox_.consume_instructions(static_cast<std::int64_t>(
         (data.public_state().size() + data.controller_state().size() + data.server_state().size()) /
         bytes_per_instruction));
     if (std::ranges::count(parties_, store.get_root(*object).id) > 0) return object;
   }
   // The handler has created, deleted or sent a touched object.
   const auto& touched_objects = transaction_.get_editor().get_touched_objects();
-  sandbox_.charge(std::ssize(touched_objects) / 4);
+  sandbox_.consume_instructions(std::ssize(touched_objects) / 4);
   const auto touched =
       std::ranges::find(touched_objects, object == nullptr ? id : store.get_root(*object).id,
                         &StoreEditor::TouchedObject::id);
@@ -182,7 +183,7 @@ void Invocation::attempt_call(const std::function<bool()>& call) {
 void Invocation::roll_back(game::Transaction::Savepoint savepoint) {
   const game::Transaction::Savepoint current = transaction_.get_savepoint();
   if (current != savepoint) {
-    sandbox_.charge(operation_cost * current.operation_count);
+    sandbox_.consume_instructions(operation_cost * current.operation_count);
     // The script may still have references to the objects that the call created.
     transaction_.reserve_used_ids();
     transaction_.roll_back(savepoint);

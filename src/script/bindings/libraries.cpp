@@ -100,7 +100,7 @@ int move_elements(lua_State* state) {
   if (lua_isnil(state, destination)) lua_copy(state, 1, destination);
   lua_pushvalue(state, destination);
   const bool is_one_table = lua_rawequal(state, 1, destination) != 0;
-  Sandbox::get(state).charge(
+  Sandbox::get(state).consume_instructions(
       get_range_cost(luaL_checkinteger(state, 2), luaL_checkinteger(state, 3)));
   meter_table_accesses(state, 1);
   if (is_one_table) {
@@ -142,7 +142,7 @@ int find_next_match(lua_State* state) {
 }
 
 int iterate_matches(lua_State* state) {
-  Sandbox::get(state).charge(
+  Sandbox::get(state).consume_instructions(
       get_search_cost(state, luaL_optinteger(state, 3, 1), false, PatternSearch::all_matches));
   call_library_function(state);
   lua_pushcclosure(state, find_next_match, 1);
@@ -189,7 +189,7 @@ std::int64_t prepare_format(lua_State* state) {
   }
   for (int index = 2; index <= lua_gettop(state); ++index) {
     if (lua_type(state, index) <= LUA_TSTRING) continue;
-    Sandbox::get(state).charge(1);
+    Sandbox::get(state).consume_instructions(1);
     push_text(state, index);
     lua_replace(state, index);
   }
@@ -197,11 +197,11 @@ std::int64_t prepare_format(lua_State* state) {
 }
 
 int print_values(lua_State* state) {
-  Sandbox::get(state).charge(print_cost);
+  Sandbox::get(state).consume_instructions(print_cost);
   std::string line;
   for (int index = 1; index <= lua_gettop(state); ++index) {
     push_text(state, index);
-    Sandbox::get(state).charge(std::ssize(get_string(state, -1)));
+    Sandbox::get(state).consume_instructions(std::ssize(get_string(state, -1)));
     line.append(index > 1 ? "\t" : "").append(get_string(state, -1));
     lua_pop(state, 1);
   }
@@ -216,7 +216,7 @@ int find_extreme_value(lua_State* state) {
   luaL_checkany(state, 1);
   int extreme_index = 1;
   for (int index = 2; index <= lua_gettop(state); ++index) {
-    Sandbox::get(state).charge(1);
+    Sandbox::get(state).consume_instructions(1);
     if (lua_compare(state, IsMaximum ? extreme_index : index, IsMaximum ? index : extreme_index,
                     LUA_OPLT) != 0)
       extreme_index = index;

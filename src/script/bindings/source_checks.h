@@ -1,4 +1,4 @@
-// Checks of a script's source text, for mistakes that Lua reports late or without their cause.
+// Checks of a script's source text, for errors that Lua reports late or without their cause.
 #pragma once
 
 #include <string>

@@ -28,7 +28,7 @@ class ValueReader {
       : state_(state), subject_(subject), raises_errors_(raises_errors) {}
 
   void read(int index, int depth, proto::Value& value) {
-    Sandbox::get(state_).charge(cost_per_element);
+    Sandbox::get(state_).consume_instructions(cost_per_element);
     add_bytes(1);
     switch (lua_type(state_, index)) {
       case LUA_TNONE:
@@ -152,7 +152,7 @@ int format_refusal(lua_State* state) {
 
 void push_value(lua_State* state, const proto::Value& value) {
   luaL_checkstack(state, 3, nullptr);
-  Sandbox::get(state).charge(cost_per_element);
+  Sandbox::get(state).consume_instructions(cost_per_element);
   switch (value.type_case()) {
     case proto::Value::kBoolean:
       return lua_pushboolean(state, value.boolean() ? 1 : 0);

@@ -50,7 +50,7 @@ void push_sorted_keys(lua_State* state, int index) {
   const int unsorted_keys = lua_gettop(state);
   std::vector<std::pair<SortKey, lua_Integer>> keys;
   for (lua_pushnil(state); lua_next(state, index) != 0;) {
-    Sandbox::get(state).charge(sort_cost_per_key);
+    Sandbox::get(state).consume_instructions(sort_cost_per_key);
     keys.emplace_back(require_sort_key(state, -2), keys.size() + 1);
     lua_copy(state, -2, -1);
     lua_rawseti(state, unsorted_keys, keys.back().second);
@@ -86,7 +86,8 @@ constexpr int contents_index = 3;
 int start_traversal(lua_State* state) {
   if (push_recorded_least_key(state, 1) == LUA_TNIL) {
     discard_sorted_keys(state, contents_index);
-    Sandbox::get(state).charge(scan_cost_per_key * push_least_key(state, contents_index));
+    Sandbox::get(state).consume_instructions(scan_cost_per_key *
+                                             push_least_key(state, contents_index));
     if (lua_isnil(state, -1)) return 1;
   }
   require_sort_key(state, -1);
@@ -111,7 +112,7 @@ int continue_traversal(lua_State* state) {
     position = search_sorted_keys(state, previous).first;
   }
   for (; lua_rawgeti(state, -1, position) != LUA_TNIL; ++position) {
-    Sandbox::get(state).charge(sort_cost_per_key);
+    Sandbox::get(state).consume_instructions(sort_cost_per_key);
     lua_pushvalue(state, -1);
     if (lua_rawget(state, contents_index) != LUA_TNIL) return 2;
     lua_pop(state, 2);

@@ -37,7 +37,7 @@ int call_unless_aborted(lua_State* state) {
 // find_metafield of it.
 int follow_table_chain(lua_State* state, const char* name) {
   for (const int top = lua_gettop(state);; lua_replace(state, 1)) {
-    Sandbox::get(state).charge(forwarding_cost);
+    Sandbox::get(state).consume_instructions(forwarding_cost);
     const int type = find_metafield(state, 1, name);
     if (type != LUA_TTABLE || !find_forwarded_metatable(state, -1)) return type;
     lua_pushvalue(state, 2);
@@ -90,7 +90,7 @@ const char* get_metamethod_name(lua_State* state) {
 }
 
 [[noreturn]] void raise_missing_metamethod(lua_State* state) {
-  Sandbox::get(state).charge(forwarding_cost);
+  Sandbox::get(state).consume_instructions(forwarding_cost);
   raise_error(state, fmt::format("attempt to use a table value without the metamethod {}",
                                  get_metamethod_name(state)));
 }

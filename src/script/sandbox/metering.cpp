@@ -10,7 +10,7 @@ char target_key = 0;  // Its address is the only key of a proxy.
 
 // Replaces the proxy at index 1 with its table.
 void resolve_proxy(lua_State* state) {
-  Sandbox::get(state).charge(access_cost);
+  Sandbox::get(state).consume_instructions(access_cost);
   lua_rawgetp(state, 1, &target_key);
   lua_replace(state, 1);
 }
@@ -37,12 +37,12 @@ int read_length(lua_State* state) {
 
 int call_library_function(lua_State* state) {
   const int result_count = lua_tocfunction(state, lua_upvalueindex(1))(state);
-  Sandbox::get(state).charge(result_count);
+  Sandbox::get(state).consume_instructions(result_count);
   return result_count;
 }
 
 int call_top_value(lua_State* state, int result_count) {
-  Sandbox::get(state).charge(access_cost + lua_gettop(state) / 8);
+  Sandbox::get(state).consume_instructions(access_cost + lua_gettop(state) / 8);
   lua_insert(state, 1);
   lua_call(state, lua_gettop(state) - 1, result_count);
   return lua_gettop(state);

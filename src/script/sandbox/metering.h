@@ -23,7 +23,7 @@ void wrap_functions(lua_State* state, lua_CFunction wrapper,
 template <std::int64_t (*GetCost)(lua_State*)>
 void meter_functions(lua_State* state, std::initializer_list<const char*> names) {
   const lua_CFunction call_metered = [](lua_State* call_state) {
-    Sandbox::get(call_state).charge(GetCost(call_state));
+    Sandbox::get(call_state).consume_instructions(GetCost(call_state));
     return call_library_function(call_state);
   };
   wrap_functions(state, call_metered, names);

@@ -88,7 +88,7 @@ void Sandbox::reset_budget(const Budget& budget) {
 }
 
 void Sandbox::count_instructions(lua_State* state, lua_Debug* /*frame*/) {
-  get(state).charge(hook_instruction_count);
+  get(state).consume_instructions(hook_instruction_count);
 }
 
 void Sandbox::check_cpu_time() {
@@ -121,7 +121,7 @@ std::optional<Failure> Sandbox::run(const std::function<void(lua_State*)>& body)
   return std::move(failure_);
 }
 
-void Sandbox::charge(std::int64_t instruction_count) {
+void Sandbox::consume_instructions(std::int64_t instruction_count) {
   if (is_aborted()) raise_abort();
   if (instruction_count > remaining_.instruction_count) {
     abort(fmt::format("the script exceeds the limit of {} instructions{}",

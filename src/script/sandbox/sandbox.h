@@ -49,7 +49,7 @@ class Sandbox {
   [[nodiscard]] std::optional<Failure> run(const std::function<void(lua_State*)>& body);
 
   // Raises an error if the budget has fewer instructions or no CPU time left, or after an abort.
-  void charge(std::int64_t instruction_count);
+  void consume_instructions(std::int64_t instruction_count);
   // For slow work that was charged in advance; charge calls it only once per 100 instructions.
   void check_cpu_time();
   [[nodiscard]] std::int64_t get_remaining_instruction_count() const {

@@ -123,7 +123,7 @@ void GhostFeed::flush_subscriptions(Instant now) {
   drop_departed_ghosts();
   if (now < forget_time_) return;
   forget_time_ = now + removal_retention;
-  ghosts_.forget_old_removals();
+  ghosts_.prune_removals();
 }
 
 void GhostFeed::send_requests() {

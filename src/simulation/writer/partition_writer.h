@@ -66,7 +66,7 @@ class PartitionWriter {
       add_derived_changes(transaction);
       if (loan_editor_) defer_links(transaction);
     };
-    if (transaction.attempt(run_rule) != proto::RESULT_OK || !close_loans(transaction))
+    if (transaction.try_apply_rule(run_rule) != proto::RESULT_OK || !close_loans(transaction))
       return false;
     commit_transaction(transaction);
     return true;

@@ -34,7 +34,7 @@ class RulesHarness final : public game::RoleplayFixture {
       const Object* target = store_.find(ObjectId{message.target()});
       if (target != nullptr && target->is_root()) {
         run_rule(target->id, [&](game::Transaction& transaction) {
-          if (transaction.attempt([&] { game::receive_message(transaction, id); }) ==
+          if (transaction.try_apply_rule([&] { game::receive_message(transaction, id); }) ==
               proto::RESULT_OK)
             return;
           NIMBARA_CHECK(message.is_returned(), "message {} is neither consumed nor returned",

@@ -18,7 +18,7 @@
 #include "tests/fuzz/targets/support.h"
 #include "tests/support/temporary_directory.h"
 #include "world/change_planner.h"
-#include "world/mistake.h"
+#include "world/validation_error.h"
 
 namespace nimbara::fuzz {
 namespace {

@@ -84,7 +84,7 @@ proto::ResultCode RecordedCity::run_rule(ObjectId actor,
                                          const std::function<void(game::Transaction&)>& rule) {
   game::Transaction transaction(store_, writer_, *get_authority().get_metadata().definition,
                                 content_, 0, actor);
-  const proto::ResultCode code = transaction.attempt([&] { rule(transaction); });
+  const proto::ResultCode code = transaction.try_apply_rule([&] { rule(transaction); });
   if (code != proto::RESULT_OK) return code;
   writer_.last_counter = transaction.get_last_counter();
   proto::Record record = parse_text(fmt::format(

@@ -8,7 +8,7 @@
 #include "authority/apply/authority.h"
 #include "core/check.h"
 #include "tests/support/empty_authority.h"
-#include "tests/unit/authority/tally_check.h"
+#include "tests/unit/authority/live_object_index_check.h"
 
 namespace nimbara {
 
@@ -46,7 +46,7 @@ class AuthorityTest : public testing::Test {
 
   ApplyResult apply_record(const proto::Record& record) {
     ApplyResult result = authority.apply(get_successor(authority.get_metadata().index), record);
-    expect_exact_tally(authority);
+    expect_exact_live_objects(authority);
     return result;
   }
   ApplyResult apply_text(const std::string& text) {

@@ -28,7 +28,7 @@ class TestShard {
 
   ApplyResult apply_record(const proto::Record& record) {
     ApplyResult result = authority.apply(get_successor(authority.get_metadata().index), record);
-    expect_exact_tally(authority);
+    expect_exact_live_objects(authority);
     forward_messages(result.undeliverable_messages);
     return result;
   }

@@ -98,7 +98,7 @@ TEST_F(PartitionAuditTest, DetectsLateMerge) {
   EXPECT_THAT(find_violations(), Contains(HasSubstr("needed a merge")));
 }
 
-TEST_F(PartitionAuditTest, DetectsMissingMergeAfterCrowdBetweenTwoCensuses) {
+TEST_F(PartitionAuditTest, DetectsMissingMergeAfterCrowdBetweenTwoSamples) {
   add_crowd(1100ms, 1900ms);
   split_crowd(1500ms);
   EXPECT_THAT(find_violations(), Contains(HasSubstr("needed a merge")));

@@ -28,7 +28,7 @@ class GrowthGuardTest : public RulesFixture {
   proto::ResultCode attempt_rule(const std::function<void(Transaction&)>& rule) {
     Transaction transaction = begin_transaction(alice);
     transaction.set_restrictions(restrictions_);
-    const proto::ResultCode code = transaction.attempt([&] { rule(transaction); });
+    const proto::ResultCode code = transaction.try_apply_rule([&] { rule(transaction); });
     writer_.last_counter = transaction.get_editor().get_last_counter();
     return code;
   }

@@ -255,7 +255,7 @@ TEST_F(ImportTest, ExportHasImportedValues) {
             25);
 }
 
-TEST_F(ImportTest, NamesLineAndCauseOfEachMistake) {
+TEST_F(ImportTest, NamesLineAndCauseOfEachError) {
   const std::vector<std::array<std::string, 3>> cases{
       {"a.csv", "type,id,fields.text,balance\nnote,1,\"a\nb\",\nnote,2,,\"1,500\"\n",
        ":4: balance: \"1,500\" is not an integer"},

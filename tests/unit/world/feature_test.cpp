@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/support/temporary_directory.h"
-#include "world/mistake.h"
+#include "world/validation_error.h"
 #include "world/world.h"
 
 namespace nimbara::world {
@@ -12,7 +12,7 @@ World parse_with_starter(SourceFiles files) {
   return parse_world(files);
 }
 
-std::string describe_mistakes(const std::string& first_text, const std::string& second_text) {
+std::string describe_errors(const std::string& first_text, const std::string& second_text) {
   try {
     std::ignore = parse_with_starter(
         {{"features/a/types.toml", first_text}, {"features/b/types.toml", second_text}});
@@ -46,16 +46,16 @@ TEST(FeatureTest, ConflictNamesBothFiles) {
       {"[types.sedan.indexes]\ncolor = {fields = ['color']}", "2: types.sedan.indexes.color"},
       {"[types.pump]\nkind = 'prop'", "1: types.pump"}};
   for (const auto& [text, position] : cases) {
-    EXPECT_THAT(describe_mistakes(text, text),
+    EXPECT_THAT(describe_errors(text, text),
                 testing::HasSubstr("features/b/types.toml:" + position +
                                    ": features/a/types.toml defines this name too"));
   }
 }
 
-TEST(FeatureTest, ReportsAMistakeInTheFileOfTheExtension) {
-  EXPECT_THAT(describe_mistakes("", "[types.sedan.fields]\nfuel = {type = 'float'}"),
+TEST(FeatureTest, ReportsAnErrorInTheFileOfTheExtension) {
+  EXPECT_THAT(describe_errors("", "[types.sedan.fields]\nfuel = {type = 'float'}"),
               testing::HasSubstr("features/b/types.toml:2: types.sedan.fields.fuel.type: unknown"));
-  EXPECT_THAT(describe_mistakes("", "[types.sedna.fields]\nfuel = {type = 'number'}"),
+  EXPECT_THAT(describe_errors("", "[types.sedna.fields]\nfuel = {type = 'number'}"),
               testing::HasSubstr("features/b/types.toml:1: types.sedna.kind: this required key"));
 }
 

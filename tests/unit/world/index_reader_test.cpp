@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "world/mistake.h"
+#include "world/validation_error.h"
 #include "world/world.h"
 
 namespace nimbara::world {
@@ -29,7 +29,7 @@ TEST(IndexReaderTest, ReadsIndexAndPlacedRecord) {
   EXPECT_FALSE(record.has_pose());
 }
 
-TEST(IndexReaderTest, ReportsMistakes) {
+TEST(IndexReaderTest, ReportsErrors) {
   const auto throws = [](const std::string& cause) {
     return testing::ThrowsMessage<InvalidWorld>(
         testing::AllOf(HasSubstr("x.toml:6: types.record.indexes.x"), HasSubstr(cause)));

@@ -130,7 +130,7 @@ TEST_F(LevelBuilderTest, WatchesTheBuffersAndImagesAlsoWhileOneIsMissing) {
   EXPECT_NE(build_world(text).levels(0).model().hash(), first_hash);
 }
 
-TEST_F(LevelBuilderTest, ExportInProgressIsNoMistake) {
+TEST_F(LevelBuilderTest, ExportInProgressIsNoError) {
   std::ofstream writer(directory_.get_path() / "map/city.glb");
   writer << "glTF" << std::flush;
   EXPECT_THROW(build_world(), IncompleteSave);

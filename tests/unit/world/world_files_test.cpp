@@ -5,7 +5,7 @@
 #include "game/transaction/content.h"
 #include "game/transaction/objects.h"
 #include "tests/support/temporary_directory.h"
-#include "world/mistake.h"
+#include "world/validation_error.h"
 #include "world/world.h"
 
 namespace nimbara::world {
@@ -13,8 +13,8 @@ namespace {
 
 using testing::HasSubstr;
 
-// Returns the mistakes of the starter world with one more file.
-std::string describe_mistakes(const std::string& text, const std::string& path = "world/x.toml") {
+// Returns the errors of the starter world with one more file.
+std::string describe_errors(const std::string& text, const std::string& path = "world/x.toml") {
   SourceFiles files = get_starter_files();
   files[path] = text;
   try {
@@ -103,7 +103,7 @@ TEST(WorldFilesTest, NamesFileLineAndCause) {
       {"tick_hz = 30", "x.toml:1: tick_hz: unknown key"},
   };
   for (const auto& [text, expected_cause] : cases) {
-    EXPECT_THAT(describe_mistakes(text), HasSubstr(expected_cause)) << text;
+    EXPECT_THAT(describe_errors(text), HasSubstr(expected_cause)) << text;
   }
 }
 
@@ -115,23 +115,23 @@ TEST(WorldFilesTest, LimitsTheZonesAtOnePoint) {
   text += "[zones.last]\n";
   for (const char* keys : {"area_m = [4, 2, 6, 4]", "area_m = [2, 0, 4, 2]",
                            "area_m = [2, 2, 4, 4]\ninstance = 'apartment'"}) {
-    EXPECT_EQ(describe_mistakes(text + keys), "") << keys;
+    EXPECT_EQ(describe_errors(text + keys), "") << keys;
   }
-  EXPECT_THAT(describe_mistakes(text + "area_m = [3, 1, 5, 3]"),
+  EXPECT_THAT(describe_errors(text + "area_m = [3, 1, 5, 3]"),
               HasSubstr("zones: more than 128 zones overlap at a point of \"last\""));
 }
 
-TEST(WorldFilesTest, ListsEveryMistakeOnce) {
+TEST(WorldFilesTest, ListsEveryErrorOnce) {
   const std::string text =
       "[types.x]\nkind = 'itme'\nprice = 1\n[placements.x]\ntype = 'x'\nposition_m = [1, 1]\n"
       "[zones.x]\n[channels.x]\nis_open = 'yes'";
-  EXPECT_THAT(describe_mistakes(text), HasSubstr("have 3 mistakes"));
+  EXPECT_THAT(describe_errors(text), HasSubstr("have 3 mistakes"));
 }
 
-TEST(WorldFilesTest, ReportsScriptMistakes) {
-  EXPECT_THAT(describe_mistakes("return function(item) return item.exists end", "scripts/x.lua"),
+TEST(WorldFilesTest, ReportsScriptErrors) {
+  EXPECT_THAT(describe_errors("return function(item) return item.exists end", "scripts/x.lua"),
               HasSubstr("`is_accessible`"));
-  EXPECT_THAT(describe_mistakes("\n-- caf\xE9", "scripts/x.lua"),
+  EXPECT_THAT(describe_errors("\n-- caf\xE9", "scripts/x.lua"),
               HasSubstr("scripts/x.lua:2: the file or its name is not UTF-8"));
 }
 
@@ -173,7 +173,7 @@ TEST(WorldFilesTest, RefusesAKeyWithTooManyParts) {
     const std::string key = repeat_text(part, 200'000) + "a";
     for (const std::string& line :
          {key + " = 1", "[" + key + "]", R"(x = { y = """a"""", z = '\', )" + key + " = 1 }"}) {
-      EXPECT_THAT(describe_mistakes("# It's a comment.\n" + line),
+      EXPECT_THAT(describe_errors("# It's a comment.\n" + line),
                   HasSubstr("x.toml:2: a key has more than 32 parts"));
     }
   }
@@ -181,18 +181,18 @@ TEST(WorldFilesTest, RefusesAKeyWithTooManyParts) {
 
 TEST(WorldFilesTest, DotsOfValuesAndCommentsAreNoKeyParts) {
   const std::string dots(40, '.');
-  EXPECT_EQ(describe_mistakes("#" + dots + "\n[placements.x]\ntype = 'npc_pedestrian'\n" +
-                              "name = '''it's " + dots + "'''\nposition_m = [1.5, 1.5]\n" +
-                              "route = { speed_mps = 1.5, waypoints_m = [" +
-                              repeat_text("[1.5, 2.5], ", 20) + "] }"),
+  EXPECT_EQ(describe_errors("#" + dots + "\n[placements.x]\ntype = 'npc_pedestrian'\n" +
+                            "name = '''it's " + dots + "'''\nposition_m = [1.5, 1.5]\n" +
+                            "route = { speed_mps = 1.5, waypoints_m = [" +
+                            repeat_text("[1.5, 2.5], ", 20) + "] }"),
             "");
 }
 
 TEST(WorldFilesTest, RefusesDeeplyNestedValues) {
   const std::string level = "{ " + repeat_text("a.", 31) + "a = ";
   const auto describe_nesting = [&](int depth) {
-    return describe_mistakes("[placements.x]\ntype = 'account'\nfields = " +
-                             repeat_text(level, depth) + "1" + repeat_text(" }", depth));
+    return describe_errors("[placements.x]\ntype = 'account'\nfields = " +
+                           repeat_text(level, depth) + "1" + repeat_text(" }", depth));
   };
   EXPECT_THAT(describe_nesting(32), HasSubstr("x.toml:3: placements.x.fields.a"));
   EXPECT_THAT(describe_nesting(33), HasSubstr("x.toml:3: a value has more than 32 levels"));

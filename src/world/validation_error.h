@@ -8,20 +8,21 @@
 
 namespace nimbara::world {
 
-struct Mistake {
+struct ValidationError {
   std::string file;      // Relative to the world directory.
   std::size_t line = 0;  // From 1; 0 if the cause concerns the whole file.
   std::string cause;
-  auto operator<=>(const Mistake&) const = default;
+  auto operator<=>(const ValidationError&) const = default;
 };
 
-// Returns a heading that starts with `files`, and one line "FILE:LINE: CAUSE" per mistake, ordered
+// Returns a heading that starts with `files`, and one line "FILE:LINE: CAUSE" per error, ordered
 // by file and line.
-[[nodiscard]] std::string format_mistakes(std::string_view files, std::vector<Mistake> mistakes);
+[[nodiscard]] std::string format_errors(std::string_view files,
+                                        std::vector<ValidationError> errors);
 
 class InvalidWorld : public std::runtime_error {
  public:
-  explicit InvalidWorld(std::vector<Mistake> mistakes);
+  explicit InvalidWorld(std::vector<ValidationError> errors);
 };
 
 // Returns `; did you mean "NAME"?` for a candidate close to `name`, and otherwise lists them.

@@ -1,4 +1,4 @@
-#include "coordinator/census.h"
+#include "coordinator/load_sampler.h"
 
 #include <algorithm>
 
@@ -15,12 +15,12 @@ constexpr std::size_t min_sample_count_per_node = 256;  // For a standard error 
 
 }  // namespace
 
-void Census::restart(const proto::PartitionMap& map, const Rectangle& district_area) {
+void LoadSampler::restart(const proto::PartitionMap& map, const Rectangle& district_area) {
   district_area_ = district_area;
   areas_.resize(std::max(map.partitions_size(), 1));
-  for (AreaCensus& census : areas_) {
-    census.samples.clear();
-    census = {.area = whole_area, .samples = std::move(census.samples)};
+  for (AreaLoad& area_load : areas_) {
+    area_load.samples.clear();
+    area_load = {.area = whole_area, .samples = std::move(area_load.samples)};
   }
   area_indexes_.clear();
   for (int index = 0; index < map.partitions_size(); ++index) {
@@ -33,10 +33,10 @@ void Census::restart(const proto::PartitionMap& map, const Rectangle& district_a
   is_complete_ = false;
 }
 
-void Census::advance(const Authority& authority, std::size_t object_count, bool is_exact) {
+void LoadSampler::advance(const Authority& authority, std::size_t object_count, bool is_exact) {
   const ObjectStore& store = authority.get_store();
   if (!std::exchange(has_started_, true)) {
-    const HashSet<ObjectId>& players = authority.get_tally().get_online_players();
+    const HashSet<ObjectId>& players = authority.get_live_objects().get_online_players();
     unread_players_.assign(players.begin(), players.end());
     sample_ = ElementSample(
         store.get_element_count(),
@@ -59,10 +59,10 @@ void Census::advance(const Authority& authority, std::size_t object_count, bool 
   is_complete_ = next_sample_index_ == sample_.get_sample_count();
 }
 
-void Census::add_root(const ObjectStore& store, const Object& root, std::size_t weight) {
+void LoadSampler::add_root(const ObjectStore& store, const Object& root, std::size_t weight) {
   if (root.session == SessionId{}) return;
   const auto entry = area_indexes_.find(root.partition);
-  AreaCensus* owner = entry == area_indexes_.end() ? nullptr : &areas_[entry->second];
+  AreaLoad* owner = entry == area_indexes_.end() ? nullptr : &areas_[entry->second];
   // A root outside the district is about to be sealed, so no cut should make room for it.
   if (!root.has_pose || !district_area_.contains(root.pose.position, pending_handoff_margin))
     return;
@@ -73,20 +73,21 @@ void Census::add_root(const ObjectStore& store, const Object& root, std::size_t 
   if (is_outside || (root.layers & proto::LAYER_COARSE) != 0) {
     position = get_anchor_position(store, root);
   }
-  AreaCensus& census =
+  AreaLoad& area_load =
       owner != nullptr && owner->area.contains(position) ? *owner : find_area(position);
   if (owner == nullptr || !owner->area.contains(position, pending_handoff_margin)) {
-    ++census.pending_handoff_count;
+    ++area_load.pending_handoff_count;
     if (owner != nullptr) ++owner->pending_handoff_count;
   }
 
   const bool is_player = is_online_player(root);
-  census.samples.push_back({position.x, position.y, static_cast<std::uint16_t>(weight), is_player});
-  census.weight += census.samples.back().weight;
-  census.player_count += is_player ? 1 : 0;
+  area_load.samples.push_back(
+      {position.x, position.y, static_cast<std::uint16_t>(weight), is_player});
+  area_load.weight += area_load.samples.back().weight;
+  area_load.player_count += is_player ? 1 : 0;
 }
 
-Vector3 Census::get_anchor_position(const ObjectStore& store, const Object& root) {
+Vector3 LoadSampler::get_anchor_position(const ObjectStore& store, const Object& root) {
   if (root.data->links().empty()) return root.pose.position;
   if (!anchor_positions_.contains(root.id)) {
     const Vector3 position = store.get_anchor(root).pose.position;
@@ -95,21 +96,21 @@ Vector3 Census::get_anchor_position(const ObjectStore& store, const Object& root
   return anchor_positions_[root.id];
 }
 
-AreaCensus& Census::find_area(Vector3 position) {
-  const auto census = std::ranges::find_if(
-      areas_, [&](const AreaCensus& candidate) { return candidate.area.contains(position); });
+AreaLoad& LoadSampler::find_area(Vector3 position) {
+  const auto area_load = std::ranges::find_if(
+      areas_, [&](const AreaLoad& candidate) { return candidate.area.contains(position); });
   // Only the maximum coordinate is outside every area.
-  return census == areas_.end() ? areas_.back() : *census;
+  return area_load == areas_.end() ? areas_.back() : *area_load;
 }
 
 bool has_unmapped_roots(const Authority& authority, SessionId session) {
-  const ObjectTally& tally = authority.get_tally();
+  const LiveObjectIndex& live_objects = authority.get_live_objects();
   std::size_t mapped_root_count = 0;
   for (const auto& partition : authority.get_metadata().map.partitions()) {
     if (SessionId{partition.session()} != session) continue;
-    mapped_root_count += tally.get_totals(PartitionId{partition.id()}).root_count;
+    mapped_root_count += live_objects.get_totals(PartitionId{partition.id()}).root_count;
   }
-  return tally.get_totals(session).root_count > mapped_root_count;
+  return live_objects.get_totals(session).root_count > mapped_root_count;
 }
 
 }  // namespace nimbara::coordinator

@@ -1,4 +1,4 @@
-#include "world/mistake.h"
+#include "world/validation_error.h"
 
 #include <fmt/format.h>
 
@@ -9,7 +9,7 @@
 namespace nimbara::world {
 namespace {
 
-constexpr std::size_t max_listed_mistake_count = 100;
+constexpr std::size_t max_listed_error_count = 100;
 constexpr std::size_t max_listed_candidate_count = 24;
 constexpr std::size_t max_compared_candidate_count = 256;
 constexpr std::size_t max_compared_byte_count = 64;
@@ -33,23 +33,23 @@ std::size_t get_edit_distance(std::string_view first, std::string_view second) {
 
 }  // namespace
 
-std::string format_mistakes(std::string_view files, std::vector<Mistake> mistakes) {
-  std::ranges::sort(mistakes);
+std::string format_errors(std::string_view files, std::vector<ValidationError> errors) {
+  std::ranges::sort(errors);
   std::string text =
-      fmt::format("{} have {} mistake{}:", files, mistakes.size(), mistakes.size() == 1 ? "" : "s");
-  if (mistakes.size() > max_listed_mistake_count) {
-    text += fmt::format(" the first {} follow", max_listed_mistake_count);
-    mistakes.resize(max_listed_mistake_count);
+      fmt::format("{} have {} mistake{}:", files, errors.size(), errors.size() == 1 ? "" : "s");
+  if (errors.size() > max_listed_error_count) {
+    text += fmt::format(" the first {} follow", max_listed_error_count);
+    errors.resize(max_listed_error_count);
   }
-  for (const auto& [file, line, cause] : mistakes) {
+  for (const auto& [file, line, cause] : errors) {
     text += line == 0 ? fmt::format("\n{}: {}", file, cause)
                       : fmt::format("\n{}:{}: {}", file, line, cause);
   }
   return text;
 }
 
-InvalidWorld::InvalidWorld(std::vector<Mistake> mistakes)
-    : std::runtime_error(format_mistakes("the world files", std::move(mistakes))) {}
+InvalidWorld::InvalidWorld(std::vector<ValidationError> errors)
+    : std::runtime_error(format_errors("the world files", std::move(errors))) {}
 
 std::string suggest_name(std::string_view name, const std::vector<std::string>& candidates) {
   if (candidates.empty()) return "; none is defined";
@@ -57,7 +57,7 @@ std::string suggest_name(std::string_view name, const std::vector<std::string>& 
     return "";
   }
   const auto get_distance = [&](const std::string& candidate) {
-    // A name without its unit suffix is the most common mistake.
+    // A name without its unit suffix is the most common error.
     return candidate.starts_with(fmt::format("{}_", name)) ? 1 : get_edit_distance(name, candidate);
   };
   const std::string& nearest = *std::ranges::min_element(candidates, {}, get_distance);

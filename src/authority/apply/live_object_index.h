@@ -16,7 +16,7 @@ struct ApplyResult;
   return (object.layers & proto::LAYER_COARSE) != 0 && object.data->input().login_nonce() != 0;
 }
 
-class ObjectTally {
+class LiveObjectIndex {
  public:
   struct SessionTotals {
     std::size_t object_count = 0;  // Roots and their contents.
@@ -27,8 +27,8 @@ class ObjectTally {
     std::size_t player_count = 0;
   };
 
-  ObjectTally() = default;
-  explicit ObjectTally(const ObjectStore& store);
+  LiveObjectIndex() = default;
+  explicit LiveObjectIndex(const ObjectStore& store);
 
   // Call it after each record but CreateWorld, once the dormant groups are packed.
   void count_changes(const ObjectStore& store, const ApplyResult& result);

@@ -1,33 +1,33 @@
-#include "authority/apply/object_tally.h"
+#include "authority/apply/live_object_index.h"
 
 #include "authority/apply/authority.h"
 
 namespace nimbara {
 
-ObjectTally::ObjectTally(const ObjectStore& store) {
+LiveObjectIndex::LiveObjectIndex(const ObjectStore& store) {
   for (const Object& object : store.get_elements()) {
     if (object.id != ObjectId{}) count_object(store, object);
   }
 }
 
-void ObjectTally::count_changes(const ObjectStore& store, const ApplyResult& result) {
+void LiveObjectIndex::count_changes(const ObjectStore& store, const ApplyResult& result) {
   for (const ApplyResult::Change& change : result.changes) {
     if (!change.is_movement_only) recount_object(store, change.id);
   }
   for (const ObjectId id : result.granted_roots) recount_object(store, id);
 }
 
-ObjectTally::SessionTotals ObjectTally::get_totals(SessionId session) const {
+LiveObjectIndex::SessionTotals LiveObjectIndex::get_totals(SessionId session) const {
   const auto entry = sessions_.find(session);
   return entry == sessions_.end() ? SessionTotals{} : entry->second;
 }
 
-ObjectTally::PartitionTotals ObjectTally::get_totals(PartitionId partition) const {
+LiveObjectIndex::PartitionTotals LiveObjectIndex::get_totals(PartitionId partition) const {
   const auto entry = partitions_.find(partition);
   return entry == partitions_.end() ? PartitionTotals{} : entry->second;
 }
 
-void ObjectTally::count_object(const ObjectStore& store, const Object& object) {
+void LiveObjectIndex::count_object(const ObjectStore& store, const Object& object) {
   const Entry entry{store.get_root(object).session, object.partition,
                     static_cast<std::uint32_t>(estimate_byte_count(*object.data)), object.is_root(),
                     object.is_root() && is_online_player(object)};
@@ -51,7 +51,7 @@ void ObjectTally::count_object(const ObjectStore& store, const Object& object) {
   online_players_.insert(object.id);
 }
 
-void ObjectTally::discount_object(ObjectId id) {
+void LiveObjectIndex::discount_object(ObjectId id) {
   const Entry entry = entries_[unused_indexes_.emplace_back(indexes_.find(id))];
   indexes_.erase(id);
   byte_count_ -= entry.byte_count;
@@ -66,7 +66,7 @@ void ObjectTally::discount_object(ObjectId id) {
   if (--sessions_[entry.session].object_count == 0) sessions_.erase(entry.session);
 }
 
-void ObjectTally::recount_object(const ObjectStore& store, ObjectId id) {
+void LiveObjectIndex::recount_object(const ObjectStore& store, ObjectId id) {
   const auto replace_entry = [&](ObjectId member) {
     if (find_counted_session(member)) discount_object(member);
     if (store.get_dormant_table().contains(member)) return;
@@ -78,7 +78,7 @@ void ObjectTally::recount_object(const ObjectStore& store, ObjectId id) {
   for (const ObjectId content : store.collect_contents(id)) replace_entry(content);
 }
 
-std::optional<SessionId> ObjectTally::find_counted_session(ObjectId id) const {
+std::optional<SessionId> LiveObjectIndex::find_counted_session(ObjectId id) const {
   const ObjectIndex index = indexes_.find(id);
   if (index == absent_object_index) return std::nullopt;
   return entries_[index].session;

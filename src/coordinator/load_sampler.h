@@ -22,7 +22,7 @@ struct Sample {
   bool is_player = false;
 };
 
-struct AreaCensus {
+struct AreaLoad {
   Rectangle area;
   std::vector<Sample> samples;  // By position, whoever owns them.
   std::int64_t weight = 0;
@@ -30,7 +30,7 @@ struct AreaCensus {
   std::size_t pending_handoff_count = 0;  // Samples that have yet to enter or leave the partition.
 };
 
-class Census {
+class LoadSampler {
  public:
   // An empty map is measured as one area that covers everything.
   void restart(const proto::PartitionMap& map, const Rectangle& district_area);
@@ -41,15 +41,15 @@ class Census {
   [[nodiscard]] bool is_at_start() const { return !has_started_; }
   [[nodiscard]] bool is_complete() const { return is_complete_; }
   // In the order of the map's partitions. Callers may reorder the samples.
-  [[nodiscard]] std::span<AreaCensus> get_areas() { return areas_; }
+  [[nodiscard]] std::span<AreaLoad> get_areas() { return areas_; }
 
  private:
   void add_root(const ObjectStore& store, const Object& root, std::size_t weight);
   [[nodiscard]] Vector3 get_anchor_position(const ObjectStore& store, const Object& root);
-  [[nodiscard]] AreaCensus& find_area(Vector3 position);
+  [[nodiscard]] AreaLoad& find_area(Vector3 position);
 
   Rectangle district_area_;
-  std::vector<AreaCensus> areas_;
+  std::vector<AreaLoad> areas_;
   HashMap<PartitionId, std::size_t> area_indexes_;
   // The anchors of the members of the groups seen so far.
   HashMap<ObjectId, Vector3> anchor_positions_;
