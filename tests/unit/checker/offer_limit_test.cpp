@@ -20,7 +20,7 @@ struct OfferCase {
   bool permits_refusal = false;
 };
 
-Ruling judge_offer(const OfferCase& offer_case) {
+Ruling verify_offer(const OfferCase& offer_case) {
   SavedDetails character{.is_present = true, .has_pose = true, .layers = 1};
   character.data.set_kind(proto::KIND_PLAYER_CHARACTER);
   proto::ControllerState state;
@@ -30,7 +30,7 @@ Ruling judge_offer(const OfferCase& offer_case) {
     offer.set_expiry_world_time_us(index == 0 ? offer_case.first_expiry_us : max_world_time_us + 1);
   }
   character.data.set_controller_state(state.SerializeAsString());
-  return judge_action(
+  return verify_action(
       sender_id, game::make_action(recipient_id, "offer_trade { requested_cash: 1 }"),
       {make_world_definition(1000), proto::Content::default_instance(), std::nullopt,
        [&](ObjectId) { return ObjectSnapshot{&character}; }, min_world_time_us, max_world_time_us});
@@ -43,7 +43,7 @@ TEST(OfferLimitTest, ExpiredAndReplaceableOffersTakeNoRoom) {
         OfferCase{63, max_world_time_us + 1, true, false}}) {
     SCOPED_TRACE(testing::Message() << offer_case.other_sender_count << " senders, first expiry "
                                     << offer_case.first_expiry_us);
-    const Ruling ruling = judge_offer(offer_case);
+    const Ruling ruling = verify_offer(offer_case);
     EXPECT_EQ(ruling.unmet_precondition.empty(), offer_case.permits_success);
     EXPECT_EQ(ruling.permits_refusal(proto::RESULT_LIMIT_EXCEEDED), offer_case.permits_refusal);
   }

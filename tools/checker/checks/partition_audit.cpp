@@ -88,10 +88,10 @@ bool is_crowded(const PopulatedArea& area) {
 }
 
 // The documented threshold is at least half of the mean number of players per node.
-bool needs_split(const PopulatedArea& area, const std::vector<PopulatedArea>& census) {
+bool needs_split(const PopulatedArea& area, const std::vector<PopulatedArea>& areas) {
   std::set<std::uint32_t> sessions;
   std::size_t player_count = 0;
-  for (const PopulatedArea& other : census) {
+  for (const PopulatedArea& other : areas) {
     sessions.insert(other.session);
     player_count += other.players.size();
   }
@@ -112,9 +112,9 @@ using Census = std::vector<PopulatedArea>;
 
 bool has_held_crowd(const std::vector<Census>& censuses, const Rectangle& first,
                     const Rectangle& second) {
-  return std::ranges::any_of(censuses, [&](const Census& census) {
+  return std::ranges::any_of(censuses, [&](const Census& areas) {
     std::size_t player_count = 0;
-    for (const PopulatedArea& area : census) {
+    for (const PopulatedArea& area : areas) {
       if (!has_overlap(area.area, first) && !has_overlap(area.area, second)) continue;
       player_count += std::ranges::count_if(area.players, [&](Vector3 position) {
         return first.contains(position) || second.contains(position);
@@ -131,21 +131,21 @@ struct Weights {
   double mean = 0;
 };
 
-Weights measure_weights(const RunContext& context, const Census& census, Instant time) {
+Weights measure_weights(const RunContext& context, const Census& areas, Instant time) {
   Weights weights;
   const BatchNumber batch = context.timeline.find_batch(time);
   for (ObjectNumber number = 0; number < context.timeline.objects.size(); ++number) {
     const VersionCursor version(context.timeline, number, batch);
-    const auto area = std::ranges::find_if(census, [&](const PopulatedArea& candidate) {
+    const auto area = std::ranges::find_if(areas, [&](const PopulatedArea& candidate) {
       return candidate.area.contains(version.get_position());
     });
-    if (!version.get_details().is_visible() || area == census.end()) continue;
+    if (!version.get_details().is_visible() || area == areas.end()) continue;
     const double motion_weight = version.is_moving() ? moving_weight : 1;
     weights.partitions[area->partition] +=
         version.get_details().has_kind(proto::KIND_PLAYER_CHARACTER) ? player_weight
                                                                      : motion_weight;
   }
-  for (const PopulatedArea& area : census) {
+  for (const PopulatedArea& area : areas) {
     weights.sessions[area.session] += weights.partitions[area.partition];
     weights.mean += weights.partitions[area.partition];
   }

@@ -36,7 +36,7 @@ bool has_earlier_cause(const Timeline& timeline, ObjectId actor, const proto::Ac
   const RuleContext context{timeline.definition, proto::Content::default_instance(),
                             timeline.scripted_trades, find_snapshot};
   for (; batch < saved.batch; batch = std::exchange(next_batch, no_batch)) {
-    if (judge_action(actor, action, context).permits_refusal(saved.code)) return true;
+    if (verify_action(actor, action, context).permits_refusal(saved.code)) return true;
   }
   return false;
 }

@@ -26,7 +26,7 @@ Obstruction ObstacleChecker::find_obstruction(ObjectId actor, ObjectId target) c
                                 : Obstruction::none;
   for (const ObjectId door :
        state_.doors.find_doors(find_snapshot(actor).position, find_snapshot(target).position)) {
-    obstruction = std::max(obstruction, judge_door(line, state_.timeline.find_object(door)));
+    obstruction = std::max(obstruction, verify_door(line, state_.timeline.find_object(door)));
   }
   return obstruction;
 }
@@ -70,7 +70,7 @@ BatchNumber ObstacleChecker::find_reported_step(PartitionId partition,
              : 0;
 }
 
-Obstruction ObstacleChecker::judge_door(const SightLine& line, ObjectNumber number) const {
+Obstruction ObstacleChecker::verify_door(const SightLine& line, ObjectNumber number) const {
   const ReplayedObject& door = state_.objects[number];
   const PartitionId partition = state_.timeline.batches.back().partition;
   const bool is_crossed = line.crosses_closed_door({door.details, door.position});

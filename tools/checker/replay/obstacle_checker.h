@@ -22,7 +22,7 @@ class ObstacleChecker {
   // shard's doors and has confirmed `known_batch`.
   [[nodiscard]] BatchNumber find_reported_step(PartitionId partition,
                                                BatchNumber known_batch) const;
-  [[nodiscard]] Obstruction judge_door(const SightLine& line, ObjectNumber number) const;
+  [[nodiscard]] Obstruction verify_door(const SightLine& line, ObjectNumber number) const;
 
   ReplayState& state_;
   // The oldest confirmed step of the partitions that had its area at its creation.

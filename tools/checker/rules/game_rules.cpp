@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "tools/checker/rules/action_judge.h"
+#include "tools/checker/rules/action_verifier.h"
 #include "tools/scenario/scripted_trade.h"
 
 namespace nimbara::bench {
@@ -13,47 +13,48 @@ using Action = proto::Action;
 
 constexpr std::size_t max_scripted_offer_count = 64;  // Per buyer, as in trade.lua.
 
-Ruling judge_built_in_action(ObjectId actor, const Action& action, const RuleContext& context) {
-  ActionJudge judge(actor, action, context);
-  judge.require(judge.actor.details->is_visible(), RESULT_NOT_PERMITTED, "the actor is hidden");
+Ruling verify_built_in_action(ObjectId actor, const Action& action, const RuleContext& context) {
+  ActionVerifier verifier(actor, action, context);
+  verifier.require(verifier.actor.details->is_visible(), RESULT_NOT_PERMITTED,
+                   "the actor is hidden");
   if (!action.has_chat() && !action.has_join_channel() && !action.has_leave_channel() &&
       !action.has_respawn()) {
-    judge.require_unrestrained_actor();
+    verifier.require_unrestrained_actor();
   }
   if (action.has_script()) {
-    judge.require(false, RESULT_UNKNOWN_ACTION, "the world has no scripts");
-  } else if (!judge_item_action(judge) && !judge_coupling_action(judge) &&
-             !judge_roleplay_action(judge)) {
-    judge.require(false, RESULT_MALFORMED, "the action has no type that the checker knows");
+    verifier.require(false, RESULT_UNKNOWN_ACTION, "the world has no scripts");
+  } else if (!verify_item_action(verifier) && !verify_coupling_action(verifier) &&
+             !verify_roleplay_action(verifier)) {
+    verifier.require(false, RESULT_MALFORMED, "the action has no type that the checker knows");
     // The log omits the arguments of an action that is too large.
-    judge.allow_refusal(action.ByteSizeLong() == 0, RESULT_LIMIT_EXCEEDED);
+    verifier.allow_refusal(action.ByteSizeLong() == 0, RESULT_LIMIT_EXCEEDED);
   }
-  return std::move(judge.ruling);
+  return std::move(verifier.ruling);
 }
 
-Ruling judge_scripted_acceptance(ObjectId actor, Action action, const RuleContext& context) {
+Ruling verify_scripted_acceptance(ObjectId actor, Action action, const RuleContext& context) {
   const TradeLedger::Offer* offer = context.scripted_trades->find_offer(actor, action);
   action.set_target(offer == nullptr ? 0 : to_number(offer->seller));
-  ActionJudge judge(actor, action, context);
-  judge.require(offer != nullptr, RESULT_REFUSED, "the actor has no such offer");
-  judge.require_target_in_range({proto::KIND_PLAYER_CHARACTER}, scripted_trade_radius_m);
-  if (offer != nullptr) exchange_goods(judge, offer->terms);
-  const SavedDetails& buyer = *judge.actor.details;
+  ActionVerifier verifier(actor, action, context);
+  verifier.require(offer != nullptr, RESULT_REFUSED, "the actor has no such offer");
+  verifier.require_target_in_range({proto::KIND_PLAYER_CHARACTER}, scripted_trade_radius_m);
+  if (offer != nullptr) exchange_goods(verifier, offer->terms);
+  const SavedDetails& buyer = *verifier.actor.details;
   const bool has_expired = std::ranges::count(list_scripted_offers(buyer.parse_controller_state()),
                                               parse_scripted_acceptance(action)) == 0;
-  judge.allow_refusal(has_expired || buyer.public_state.is_frozen() || is_incapacitated(buyer),
-                      RESULT_REFUSED);
-  return std::move(judge.ruling);
+  verifier.allow_refusal(has_expired || buyer.public_state.is_frozen() || is_incapacitated(buyer),
+                         RESULT_REFUSED);
+  return std::move(verifier.ruling);
 }
 
 // The scripts of the example city choose the code of a refusal.
-Ruling judge_example_script(ObjectId actor, const Action& action, const RuleContext& context) {
+Ruling verify_example_script(ObjectId actor, const Action& action, const RuleContext& context) {
   const std::optional<Action> offer = parse_scripted_offer(action);
   if (!offer && !parse_scripted_acceptance(action)) {
     return {.permits_any_refusal = true, .effect_scope = EffectScope::total_cash};
   }
-  Ruling ruling = offer ? judge_built_in_action(actor, *offer, context)
-                        : judge_scripted_acceptance(actor, action, context);
+  Ruling ruling = offer ? verify_built_in_action(actor, *offer, context)
+                        : verify_scripted_acceptance(actor, action, context);
   const SavedDetails& buyer = *context.find_snapshot(ObjectId{action.target()}).details;
   ruling.permits_any_refusal =
       !ruling.refusal_codes.empty() ||
@@ -84,10 +85,10 @@ std::string_view get_action_name(Action::TypeCase type) {
   return field == nullptr ? std::string_view{"malformed"} : field->name();
 }
 
-Ruling judge_action(ObjectId actor, const Action& action, const RuleContext& context) {
+Ruling verify_action(ObjectId actor, const Action& action, const RuleContext& context) {
   return action.has_script() && context.scripted_trades
-             ? judge_example_script(actor, action, context)
-             : judge_built_in_action(actor, action, context);
+             ? verify_example_script(actor, action, context)
+             : verify_built_in_action(actor, action, context);
 }
 
 double get_speed_limit_mps(const SavedDetails& details) {

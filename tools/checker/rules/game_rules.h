@@ -50,8 +50,8 @@ struct Ruling {
 [[nodiscard]] std::string_view get_action_name(proto::Action::TypeCase type);
 
 // `action` is not privileged, and no script has a handler before or after it.
-[[nodiscard]] Ruling judge_action(ObjectId actor, const proto::Action& action,
-                                  const RuleContext& context);
+[[nodiscard]] Ruling verify_action(ObjectId actor, const proto::Action& action,
+                                   const RuleContext& context);
 
 // Without the momentum of a character that has dismounted.
 [[nodiscard]] double get_speed_limit_mps(const SavedDetails& details);

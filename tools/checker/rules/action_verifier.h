@@ -5,8 +5,8 @@
 
 namespace nimbara::bench {
 
-struct ActionJudge {
-  ActionJudge(ObjectId actor_id, const proto::Action& action, const RuleContext& context);
+struct ActionVerifier {
+  ActionVerifier(ObjectId actor_id, const proto::Action& action, const RuleContext& context);
 
   // Unless `condition` holds, the action must be refused, and `code` has a cause.
   void require(bool condition, proto::ResultCode code, std::string_view failure);
@@ -35,16 +35,18 @@ struct ActionJudge {
 [[nodiscard]] bool is_incapacitated(const SavedDetails& character);
 
 // Each returns false, and changes nothing, if the action has another type.
-[[nodiscard]] bool judge_coupling_action(ActionJudge& judge);  // coupling_rules.cpp
-[[nodiscard]] bool judge_item_action(ActionJudge& judge);      // item_rules.cpp
-[[nodiscard]] bool judge_roleplay_action(ActionJudge& judge);  // roleplay_rules.cpp
+[[nodiscard]] bool verify_coupling_action(ActionVerifier& verifier);  // coupling_rules.cpp
+[[nodiscard]] bool verify_item_action(ActionVerifier& verifier);      // item_rules.cpp
+[[nodiscard]] bool verify_roleplay_action(ActionVerifier& verifier);  // roleplay_rules.cpp
 
 // item_rules.cpp
-void require_units(ActionJudge& judge, ObjectId item, std::int64_t unit_count, ObjectId holder);
-void burn_units(ActionJudge& judge, ObjectId item, std::int64_t unit_count);
-void exchange_goods(ActionJudge& judge, const proto::TradeTerms& terms);
+void require_units(ActionVerifier& verifier, ObjectId item, std::int64_t unit_count,
+                   ObjectId holder);
+void burn_units(ActionVerifier& verifier, ObjectId item, std::int64_t unit_count);
+void exchange_goods(ActionVerifier& verifier, const proto::TradeTerms& terms);
 
 // roleplay_rules.cpp
-void restore_health(ActionJudge& judge, ObjectId character, ObjectId item, std::int64_t unit_count);
+void restore_health(ActionVerifier& verifier, ObjectId character, ObjectId item,
+                    std::int64_t unit_count);
 
 }  // namespace nimbara::bench

@@ -1,4 +1,4 @@
-#include "tools/checker/rules/action_judge.h"
+#include "tools/checker/rules/action_verifier.h"
 
 #include <algorithm>
 
@@ -17,7 +17,8 @@ bool is_incapacitated(const SavedDetails& character) {
   return state.damage() >= (state.max_health() == 0 ? default_max_health : state.max_health());
 }
 
-ActionJudge::ActionJudge(ObjectId actor_id, const proto::Action& action, const RuleContext& context)
+ActionVerifier::ActionVerifier(ObjectId actor_id, const proto::Action& action,
+                               const RuleContext& context)
     : action(action),
       context(context),
       actor_id(actor_id),
@@ -25,22 +26,22 @@ ActionJudge::ActionJudge(ObjectId actor_id, const proto::Action& action, const R
       actor(context.find_snapshot(actor_id)),
       target(context.find_snapshot(target_id)) {}
 
-void ActionJudge::require(bool condition, proto::ResultCode code, std::string_view failure) {
+void ActionVerifier::require(bool condition, proto::ResultCode code, std::string_view failure) {
   allow_refusal(!condition, code);
   if (!condition && ruling.unmet_precondition.empty()) ruling.unmet_precondition = failure;
 }
 
-void ActionJudge::allow_refusal(bool condition, proto::ResultCode code) {
+void ActionVerifier::allow_refusal(bool condition, proto::ResultCode code) {
   if (condition) ruling.refusal_codes.insert(code);
 }
 
-void ActionJudge::require_unrestrained_actor() {
+void ActionVerifier::require_unrestrained_actor() {
   require(!actor.details->public_state.is_frozen(), RESULT_FROZEN, "the actor is frozen");
   require(!is_incapacitated(*actor.details), RESULT_INCAPACITATED, "the actor is incapacitated");
 }
 
-void ActionJudge::require_target_in_range(std::initializer_list<proto::Kind> kinds,
-                                          std::optional<double> radius_m) {
+void ActionVerifier::require_target_in_range(std::initializer_list<proto::Kind> kinds,
+                                             std::optional<double> radius_m) {
   const SavedDetails& details = *target.details;
   require(target_id != actor_id, RESULT_MALFORMED, "the actor is the target");
   require(details.is_visible(), RESULT_UNKNOWN_TARGET, "the target is unknown or hidden");
@@ -62,7 +63,7 @@ void ActionJudge::require_target_in_range(std::initializer_list<proto::Kind> kin
 }
 
 // The action may also succeed with such a target: its message is then returned.
-void ActionJudge::require_remote_target() {
+void ActionVerifier::require_remote_target() {
   const SavedDetails& details = *target.details;
   require(target_id != actor_id, RESULT_MALFORMED, "the actor is the target");
   allow_refusal(!details.is_present || details.holder != ObjectId{}, RESULT_UNKNOWN_TARGET);
