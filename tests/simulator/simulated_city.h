@@ -20,9 +20,10 @@ struct CityOptions {
   bool are_nodes_pinned = false;  // To the shards in turn; otherwise the node pool places them.
   bool are_gateways_advertised = false;
   std::optional<std::uint32_t> max_session_id_count;  // As in SimulationNodeOptions.
-  bool are_views_audited = false;            // Costs a scan of the shard's objects per entry.
-  std::size_t max_gateway_thread_count = 1;  // A gateway starts one for every two sessions.
-  int notice_batch_count = 0;                // As in SimulationNodeOptions.
+  bool are_views_audited = false;  // Costs a scan of the shard's objects per entry.
+  std::size_t max_gateway_thread_count = 1;
+  std::size_t sessions_per_thread = 2;
+  int notice_batch_count = 0;  // As in SimulationNodeOptions.
 };
 
 class SimulatedCity {

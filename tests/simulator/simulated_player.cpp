@@ -11,9 +11,11 @@ SimulatedPlayer::SimulatedPlayer(Environment& environment, ObjectId character,
   log_in();
 }
 
-void SimulatedPlayer::send_move(Vector3 velocity_mm_per_s) {
+std::uint64_t SimulatedPlayer::send_move(Vector3 velocity_mm_per_s) {
   const Instant now = environment_.get_time();
-  recorder_.record_move({client_->send_move(velocity_mm_per_s, 0), now, now, velocity_mm_per_s});
+  const std::uint64_t sequence = client_->send_move(velocity_mm_per_s, 0);
+  recorder_.record_move({sequence, now, now, velocity_mm_per_s});
+  return sequence;
 }
 
 std::uint64_t SimulatedPlayer::report_pose(const Pose& pose) {
@@ -77,6 +79,7 @@ void SimulatedPlayer::handle_private_state(const PrivateState& state) {
 
 void SimulatedPlayer::handle_connection_event(const ConnectionEvent& event) {
   last_connection_event_ = event;
+  if (event.type == ConnectionEvent::Type::switched) ++switch_counts[event.detail];
   const bool is_requested = event.end_reason == SessionEndReason::logged_out ||
                             event.end_reason == SessionEndReason::aborted;
   if (!is_requested) recorder_.record_client_event(event, *client_);

@@ -16,8 +16,8 @@ class SimulatedPlayer final : public Process, private ClientObserver {
  public:
   SimulatedPlayer(Environment& environment, ObjectId character, ClientOptions options);
 
-  void send_move(Vector3 velocity_mm_per_s);
-  // Returns the move's sequence.
+  // Both return the move's sequence.
+  std::uint64_t send_move(Vector3 velocity_mm_per_s);
   std::uint64_t report_pose(const Pose& pose);
   // Returns the action's sequence.
   std::uint64_t send_action(const proto::Action& action);
@@ -48,6 +48,7 @@ class SimulatedPlayer final : public Process, private ClientObserver {
   [[nodiscard]] bool is_finished() const override { return false; }
 
   std::function<void(const ViewFrame&, const Client&)> observe_frame;
+  std::map<std::string, std::size_t> switch_counts;  // By cause.
 
  private:
   void handle_frame(const ViewFrame& frame) override {

@@ -29,9 +29,6 @@ constexpr Duration saturation_retention = 2s;  // Outlasts the samples of a Dela
 constexpr double full_cpu_share = 0.7;
 // Above 100 ms, a client comes only from a gateway that is five times as slow.
 constexpr Duration full_gateway_delay = 101ms;
-// A saturated gateway allows one of 16 groups of clients to leave in each period.
-constexpr unsigned departure_group_bit_count = 4;
-constexpr Duration departure_period = 500ms;
 
 }  // namespace
 
@@ -86,6 +83,13 @@ DelayRange DelayMonitor::get_measured_delays(ShardId shard) const {
   return entry == shards_.end() ? DelayRange{} : entry->second.range;
 }
 
+DelayRange DelayMonitor::get_lowest_delays() const {
+  DelayRange delays{Duration::max()};
+  for (const auto& [shard, feed] : links_.get_feeds())
+    delays = std::ranges::min(delays, get_delays(shard), {}, &DelayRange::minimum);
+  return delays;
+}
+
 bool DelayMonitor::is_lossy() const {
   return recent_loss_count_ >
          max_healthy_loss_fraction * std::max<double>(recent_trial_count_, min_trial_count);
@@ -95,15 +99,6 @@ bool DelayMonitor::is_saturated() const { return cpu_share_ > saturated_cpu_shar
 
 bool DelayMonitor::is_overloaded() const {
   return interval_start_time_ < saturation_end_time_ || get_lateness() > min_loss_delay / 2;
-}
-
-bool DelayMonitor::is_departure_allowed(ObjectId character) const {
-  if (!is_slowed_by_load_) return true;
-  const std::uint64_t group =
-      to_number(character) * 0x9E3779B97F4A7C15U >> (64U - departure_group_bit_count);
-  const auto period =
-      static_cast<std::uint64_t>(interval_start_time_.time_since_epoch() / departure_period);
-  return group == period % (1U << departure_group_bit_count);
 }
 
 void DelayMonitor::finish_interval(Instant now) {
@@ -141,7 +136,9 @@ void DelayMonitor::finish_interval(Instant now) {
       delays.totals.push_back(delays.totals.back());
     while (delays.totals.size() > range_interval_count) delays.totals.pop_front();
     const auto [minimum, maximum] = std::ranges::minmax(delays.totals);
-    delays.range = {delays.totals.size() < range_interval_count ? Duration{} : minimum,
+    const bool is_minimum_known = delays.totals.size() == range_interval_count &&
+                                  !links_.find_feed(shard)->monitor.is_resuming(now);
+    delays.range = {is_minimum_known ? minimum : Duration{},
                     now < delays.stall_expiry_time ? std::max(maximum, delays.stall) : maximum};
     delays.range.maximum = std::max(delays.range.maximum, machine_delay + loss_delays.maximum);
   }

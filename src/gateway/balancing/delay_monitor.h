@@ -11,6 +11,7 @@
 #include "gateway/balancing/retransmission_monitor.h"
 #include "gateway/balancing/round_trip_meter.h"
 #include "gateway/upstream/shard_links.h"
+#include "protocol/codec/move_limits.h"
 
 namespace nimbara::gateway {
 
@@ -20,8 +21,7 @@ struct DelayRange {
   Duration minimum{};
   Duration maximum{};
 
-  // Below this minimum no client would switch, so none has to ask its standby.
-  [[nodiscard]] bool is_slow() const { return minimum > 25ms; }
+  [[nodiscard]] bool is_slow() const { return minimum > min_slow_gateway_delay; }
 };
 
 // The delay is the sum of the round trip to a shard's leader, the wait for a CPU, and what most
@@ -49,6 +49,9 @@ class DelayMonitor {
   // that is only slightly slower, and is equal between two full gateways, which follow advice.
   [[nodiscard]] DelayRange get_delays(ShardId shard) const;
   [[nodiscard]] DelayRange get_measured_delays(ShardId shard) const;
+  // Returns the delays of the shard with the lowest minimum.
+  [[nodiscard]] DelayRange get_lowest_delays() const;
+  [[nodiscard]] Instant get_update_time() const { return interval_start_time_; }
   [[nodiscard]] Duration get_lateness() const { return lateness_.get_lateness(); }
   [[nodiscard]] double get_cpu_share() const { return cpu_share_; }
   // Judges a few seconds, so the pings of standby connections suffice.
@@ -57,9 +60,8 @@ class DelayMonitor {
   [[nodiscard]] bool is_saturated() const;
   // Returns whether the gateway was recently saturated, or waits for a CPU.
   [[nodiscard]] bool is_overloaded() const;
-  // Returns whether the client of `character` is told now that the gateway is slow. If its own
-  // load is the cause, it tells a few at a time, since all of them would slow the next one as much.
-  [[nodiscard]] bool is_departure_allowed(ObjectId character) const;
+  // Returns whether the thread's own work explains its delay.
+  [[nodiscard]] bool is_slowed_by_load() const { return is_slowed_by_load_; }
 
  private:
   struct ShardDelays {

@@ -37,12 +37,19 @@ void GatewayAdvisor::write_assignment(proto::GatewayReport& report) const {
     report.add_shards(to_number(shard));
     report.add_area_starts(area->start);
   }
+  report.set_is_contended(move_limits_.departure_group_count() != 0);
 }
 
 void GatewayAdvisor::install_directory(const std::string& bytes) {
   proto::GatewayDirectory directory;
   if (!directory.ParseFromString(bytes)) return;
-  directory_ = bytes;
+  move_limits_ = directory.move_limits();
+  directory.clear_move_limits();
+  // Concatenated messages parse as their union.
+  directory_ = directory.gateways().empty() ? entries_ + bytes : bytes;
+  std::string entries = directory.SerializeAsString();
+  if (entries.empty() || entries == entries_) return;
+  entries_ = std::move(entries);
   ++directory_version_;
   district_areas_.clear();
   for (const proto::GatewayDirectory::Entry& entry : directory.gateways()) {

@@ -37,8 +37,9 @@ class GatewayAdvisor {
   // `bytes` is a serialized GatewayDirectory.
   void install_directory(const std::string& bytes);
   [[nodiscard]] std::uint64_t get_directory_version() const { return directory_version_; }
-  // Returns the argument of the latest install_directory.
+  // Returns the latest entries and limits, as an argument for another thread's install_directory.
   [[nodiscard]] const std::string& get_directory() const { return directory_; }
+  [[nodiscard]] const proto::MoveLimits& get_move_limits() const { return move_limits_; }
 
   // Returns the advice for `character` if it differs from `state`, which it updates.
   [[nodiscard]] std::optional<proto::FromGateway::Advice> update_advice(const Object& character,
@@ -57,6 +58,8 @@ class GatewayAdvisor {
   const ShardLinks& links_;
   std::string address_;
   std::string directory_;
+  std::string entries_;  // directory_ without its limits.
+  proto::MoveLimits move_limits_;
   std::map<ShardId, std::vector<Area>> district_areas_;  // By ascending start.
   std::uint64_t directory_version_ = 0;                  // 0 before the first directory.
 };

@@ -11,6 +11,12 @@ struct LoadState {
   LoadState(Environment& environment, const ShardLinks& links, std::string advertised_address)
       : delays(environment, links), advisor(links, std::move(advertised_address)) {}
 
+  // Returns whether the client of `character` is told now that the gateway is slow. If load is the
+  // cause, it tells a few at a time, since all of them would slow the next gateway as much.
+  [[nodiscard]] bool is_departure_advised(ShardId shard, ObjectId character) const;
+  // Returns whether one heartbeat allows its client to move here on advice or to even out the load.
+  [[nodiscard]] bool decide_arrival(ShardId shard, Environment& environment, Instant now) const;
+
   DelayMonitor delays;
   RecoveryTimer recovery;
   GatewayAdvisor advisor;

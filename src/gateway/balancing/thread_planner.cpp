@@ -11,6 +11,7 @@ namespace {
 // Areas stay while none has more keys than this multiple of the mean, plus the margin.
 constexpr double max_area_ratio = 1.2;
 constexpr double area_margin = 4;
+constexpr Duration planned_share_retention = 60s;
 
 // A thread that waits for a CPU has a low share, so an oversubscribed machine gets no more threads.
 constexpr double growth_cpu_share = 0.7;
@@ -49,13 +50,22 @@ std::size_t ThreadAreas::find_thread(std::uint64_t key) const {
   return std::min(2 * range_index, 2 * (boundaries_.size() - range_index) + 1);
 }
 
-void ThreadAreas::divide_keys(std::vector<std::uint64_t> keys, std::size_t thread_count) {
+void ThreadAreas::divide_keys(std::vector<std::uint64_t> keys, std::size_t thread_count,
+                              Instant now) {
+  const double share = static_cast<double>(keys.size()) / static_cast<double>(thread_count);
   if (thread_count == get_thread_count()) {
     std::vector<double> key_counts(thread_count);
     for (const std::uint64_t key : keys) ++key_counts[find_thread(key)];
-    const double mean_count = static_cast<double>(keys.size()) / static_cast<double>(thread_count);
-    if (std::ranges::max(key_counts) <= max_area_ratio * mean_count + area_margin) return;
+    const double min_share = (std::ranges::max(key_counts) - area_margin) / max_area_ratio;
+    const bool is_retained = now < planned_share_time_ + planned_share_retention;
+    if (share >= min_share && (share >= planned_share_ || !is_retained)) {
+      planned_share_ = share;
+      planned_share_time_ = now;
+    }
+    if (share >= min_share || (is_retained && planned_share_ >= min_share)) return;
   }
+  planned_share_ = share;
+  planned_share_time_ = now;
   std::ranges::sort(keys);
   boundaries_.clear();
   const std::size_t tolerance = 1 + keys.size() / thread_count / 20;

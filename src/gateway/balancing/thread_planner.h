@@ -14,11 +14,15 @@ class ThreadAreas {
   [[nodiscard]] std::size_t get_thread_count() const { return boundaries_.size() + 1; }
   [[nodiscard]] std::size_t find_thread(std::uint64_t key) const;
   // Gives each of `thread_count` threads an equal share of `keys`, unless the present areas are
-  // that many and nearly equal.
-  void divide_keys(std::vector<std::uint64_t> keys, std::size_t thread_count);
+  // that many and none is much larger than a share is or recently was. So clients that leave the
+  // gateway and return move no other session.
+  void divide_keys(std::vector<std::uint64_t> keys, std::size_t thread_count, Instant now);
 
  private:
   std::vector<std::uint64_t> boundaries_;  // The lowest key of each thread but the first.
+  double planned_share_ =
+      0;  // The highest recent number of keys per thread, in nearly equal areas.
+  Instant planned_share_time_;
 };
 
 // The load of the busiest thread in each respect.

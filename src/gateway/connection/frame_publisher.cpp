@@ -203,9 +203,8 @@ void FramePublisher::send_frame(const FramePlan& plan, const Object& character,
   frame.set_slot(to_number(context_.feeds.scheduler.get_slot()));
   frame.set_clock_rate_permille(rate);
   frame.set_log_silence_ms(context_.feeds.links.find_feed(shard)->monitor.get_silence_ms());
-  const DelayRange delays = context_.load.delays.get_delays(shard);
-  write_delays(delays, channel_.get_min_round_trip(), frame);
-  frame.set_is_slow(delays.is_slow() && context_.load.delays.is_departure_allowed(character.id));
+  write_delays(context_.load.delays.get_delays(shard), channel_.get_min_round_trip(), frame);
+  frame.set_is_slow(context_.load.is_departure_advised(shard, character.id));
   frame.set_session_count(context_.load.session_count);
   channel_.send_message(scratch.message);
 }

@@ -23,6 +23,7 @@ void LoadReport::add_session(Location location, std::size_t visible_object_count
 }
 
 void LoadReport::add_report(const LoadReport& other) {
+  add_thread_delay(other.max_thread_delay_);
   for (const auto& [district, other_load] : other.loads_) {
     proto::GatewayReport::Load& load = loads_[district];
     load.set_shard(other_load.shard());
@@ -42,11 +43,7 @@ void LoadReport::send_report(GatewayContext& context, bool is_leaving) const {
     name = name.substr(0, max_gateway_address_byte_count - suffix.size()) + suffix;
   }
   if (is_advertised) context.feeds.links.open_feed(directory_shard);
-  DelayRange delays{Duration::max()};  // The delays of the fastest shard.
-  for (const auto& [shard, feed] : context.feeds.links.get_feeds()) {
-    delays =
-        std::ranges::min(delays, context.load.delays.get_delays(shard), {}, &DelayRange::minimum);
-  }
+  const DelayRange delays = context.load.delays.get_lowest_delays();
   const Instant now = context.environment.get_time();
   context.load.recovery.record_sessions(context.load.session_count, delays.is_slow(), now);
   spdlog::debug("{} sessions; delay of {} to {} ms, with {} ms of lateness",
@@ -72,6 +69,7 @@ void LoadReport::send_report(GatewayContext& context, bool is_leaving) const {
 }
 
 void LoadReport::write_loads(proto::GatewayReport& report) const {
+  report.set_max_thread_delay_us(to_report_microseconds(max_thread_delay_));
   for (const auto& [district, session_counts] : tile_session_counts_) {
     proto::GatewayReport::Load& load = *report.add_loads() = loads_.at(district);
     for (const auto& [tile, count] : session_counts) {

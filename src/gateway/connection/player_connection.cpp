@@ -391,9 +391,10 @@ void PlayerConnection::send_heartbeat(Instant now, std::optional<std::size_t> pa
                                 ? context_.load.delays.get_measured_delays(feed.shard)
                                 : context_.load.delays.get_delays(feed.shard);
   write_delays(delays, session_ ? channel_.get_min_round_trip() : Duration{}, heartbeat);
-  heartbeat.set_is_slow(delays.is_slow() && (!session_ || context_.load.delays.is_departure_allowed(
-                                                              session_->get_character())));
-  heartbeat.set_is_recovering(context_.load.recovery.is_recovering(now));
+  heartbeat.set_is_slow(
+      session_ ? context_.load.is_departure_advised(feed.shard, session_->get_character())
+               : delays.is_slow());
+  heartbeat.set_is_recovering(!context_.load.decide_arrival(feed.shard, context_.environment, now));
   heartbeat.set_shard(to_number(feed.shard));
   heartbeat.set_session_count(context_.load.session_count);
   if (client_.admission.is_queued())

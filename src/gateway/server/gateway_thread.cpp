@@ -180,6 +180,7 @@ void GatewayThread::check_timers(Instant now) {
 
 LoadReport GatewayThread::advise_sessions() {
   LoadReport report;
+  report.add_thread_delay(context_.load.delays.get_lowest_delays().minimum);
   connections_.visit_sessions(ConnectionState::established, [&](PlayerSession& session) {
     session.send_advice();
     session.report_load(report);

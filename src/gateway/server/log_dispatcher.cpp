@@ -12,7 +12,7 @@ void LogDispatcher::handle_message(ShardFeed& feed, ConnectionId connection,
   const Instant now = context_.environment.get_time();
   const auto [has_leader_changed, message] = feed.receive_message(connection, bytes, now);
   if (has_leader_changed) {
-    feed.monitor.record_leader_change();
+    feed.monitor.record_leader_change(now);
     feed.subscription.resubscribe();
     expire_requests(feed.shard);
     if (feed.shard == directory_shard) connections_.expire_account_requests();

@@ -42,7 +42,7 @@ void ThreadCoordinator::handle_reports() {
   while (threads_.size() < planner_.get_thread_count() &&
          threads_.back().state != ThreadState::stopping)
     start_thread();
-  divide_areas();
+  divide_areas(now);
   send_plan(now);
 }
 
@@ -128,13 +128,13 @@ void ThreadCoordinator::update_states(Instant now) {
   }
 }
 
-void ThreadCoordinator::divide_areas() {
+void ThreadCoordinator::divide_areas(Instant now) {
   const auto serving_end = std::ranges::find_if(
       threads_, [](const Thread& thread) { return thread.state != ThreadState::serving; });
   std::vector<std::uint64_t> keys;
   for (const Thread& thread : threads_)
     keys.insert(keys.end(), thread.report.area_keys.begin(), thread.report.area_keys.end());
-  areas_.divide_keys(std::move(keys), serving_end - threads_.begin());
+  areas_.divide_keys(std::move(keys), serving_end - threads_.begin(), now);
 }
 
 void ThreadCoordinator::send_plan(Instant now) {

@@ -42,7 +42,7 @@ class ThreadCoordinator {
   void plan_thread_count(Instant now);
   void start_thread();
   void update_states(Instant now);
-  void divide_areas();
+  void divide_areas(Instant now);
   void send_plan(Instant now);
 
   Environment& environment_;

@@ -14,6 +14,8 @@ constexpr Duration max_lag = 150ms;
 // A new leader may send the gateways snapshots in turn. All of them recover within this time of
 // the first, so no client switches needlessly.
 constexpr Duration stabilization_delay = 1'500ms;
+// An election, this wait and a switch together take less than 5 s.
+constexpr Duration max_snapshot_wait = 3s;
 
 // No object has either id.
 Topic get_probe(std::uint64_t number) { return {.holder = ObjectId{UINT64_MAX - number % 2}}; }
@@ -32,6 +34,7 @@ void LogMonitor::check_probe(Instant now) {
     if (is_silent() || is_leader_new_) {
       stable_time_ = now + stabilization_delay;
     }
+    if (is_leader_new_ && has_answer_) resumption_end_time_ = stable_time_;
     answer_time_ = now;
     confirmed_time_ = probe_time_;
     has_answer_ = true;
@@ -51,6 +54,11 @@ void LogMonitor::send_probe_if_due(Instant now) {
   }
 }
 
+void LogMonitor::record_leader_change(Instant now) {
+  if (has_answer_ && !std::exchange(is_leader_new_, true))
+    resumption_end_time_ = now + max_snapshot_wait;
+}
+
 void LogMonitor::record_update(Instant now) {
   update_time_ = now;
   // A backlog also delays the poll that sends the next probe.
@@ -66,6 +74,7 @@ bool LogMonitor::is_lagging(Instant now) const {
 }
 
 std::uint32_t LogMonitor::get_silence_ms() const {
+  if (is_leader_new_ && is_resuming(drained_time_)) return 0;
   return static_cast<std::uint32_t>(std::min<Duration>(get_silence(), 1h) / 1ms);
 }
 

@@ -32,7 +32,10 @@ class LogMonitor {
   [[nodiscard]] Instant get_confirmed_time() const { return confirmed_time_; }
   // The log counts as unstable until some time after the new leader's first answer. The first
   // leader of a link is no change.
-  void record_leader_change() { is_leader_new_ |= has_answer_; }
+  void record_leader_change(Instant now);
+  // Returns whether a new leader is still sending the gateways their snapshots. The wait is then no
+  // fault of this gateway, and a client that left would only request more snapshots.
+  [[nodiscard]] bool is_resuming(Instant now) const { return now < resumption_end_time_; }
   // Treats the first leader as a change too, for a gateway that has just started.
   void delay_stability() { is_leader_new_ = true; }
   // Returns whether probes wait behind a backlog of feed updates. A stall of the log does not
@@ -40,7 +43,7 @@ class LogMonitor {
   [[nodiscard]] bool is_lagging(Instant now) const;
   // The time without an answer, up to the last poll that found no feed update. An answer that may
   // wait behind the gateway's own backlog is no sign of a failed link, so overload causes no
-  // switch.
+  // switch. Nor does the wait for a new leader's snapshot, while is_resuming.
   [[nodiscard]] std::uint32_t get_silence_ms() const;
   // Returns whether the silence is longer than in a healthy shard.
   [[nodiscard]] bool is_silent() const;
@@ -67,7 +70,8 @@ class LogMonitor {
   Instant confirmed_time_;
   Instant requested_time_;
   Instant drained_time_;  // The time of the latest poll without a new update.
-  Instant stable_time_;   // From this time on the answers count as uninterrupted.
+  Instant resumption_end_time_;
+  Instant stable_time_;  // From this time on the answers count as uninterrupted.
 };
 
 }  // namespace nimbara::gateway

@@ -2,9 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "coordinator/area_planner.h"
 #include "coordinator/gateway_planner.h"
 #include "protocol/codec/addresses.h"
+#include "protocol/codec/area_keys.h"
 #include "protocol/codec/districts.h"
 
 namespace nimbara::shard {
@@ -21,6 +24,21 @@ constexpr Duration imbalance_tolerance = report_timeout + 2 * plan_interval;
 // While the sessions grow by this factor per imbalance_tolerance, an imbalance may be only the
 // order of the logins.
 constexpr double max_steady_growth = 1.25;
+
+// Returns the sessions in tiles that the area from `start` does not touch. `starts` has those of
+// the district's areas.
+double count_misplaced_sessions(const proto::GatewayReport::Load& load, std::uint64_t start,
+                                const std::set<std::uint64_t>& starts) {
+  const auto next_start = starts.upper_bound(start);
+  double count = 0;
+  for (int index = 0; index < std::min(load.tiles_size(), load.tile_session_counts_size());
+       ++index) {
+    const std::uint64_t key = get_first_area_key(load.tiles(index));
+    if (key + keys_per_tile <= start || (next_start != starts.end() && key >= *next_start))
+      count += load.tile_session_counts(index);
+  }
+  return count;
+}
 
 }  // namespace
 
@@ -50,6 +68,7 @@ void GatewayRegistry::handle_report(ConnectionId connection, const std::string& 
        ++index) {
     gateway.area_starts[report.shards(index)] = report.area_starts(index);
   }
+  if (is_new && report.is_contended()) pacer_.record_contention(now);
   if (std::exchange(gateway.connection, connection) != connection) gateway.has_directory = false;
   gateway.report_time = now;
   gateway.report = std::move(report);
@@ -66,9 +85,10 @@ Instant GatewayRegistry::poll(Instant now) {
   }
   std::erase_if(gateways_,
                 [&](const auto& entry) { return now - entry.second.report_time > report_timeout; });
+  if (gateways_.empty()) return Instant::max();
   assign_districts();
   assign_areas(now);
-  send_directory();
+  send_directory(pacer_.plan_limits(collect_loads(), now));
   return plan_time_;
 }
 
@@ -160,7 +180,28 @@ void GatewayRegistry::assign_areas(Instant now) {
   }
 }
 
-void GatewayRegistry::send_directory() {
+std::vector<coordinator::GatewayLoad> GatewayRegistry::collect_loads() const {
+  std::map<std::uint32_t, std::set<std::uint64_t>> district_starts;
+  for (const auto& [address, gateway] : gateways_) {
+    for (const auto& [shard, start] : gateway.area_starts) district_starts[shard].insert(start);
+  }
+  std::vector<coordinator::GatewayLoad> result;
+  for (const auto& [address, gateway] : gateways_) {
+    coordinator::GatewayLoad& sum = result.emplace_back(
+        coordinator::GatewayLoad{address, gateway.report.max_thread_delay_us() * 1us});
+    for (const proto::GatewayReport::Load& load : gateway.report.loads()) {
+      const auto area = gateway.area_starts.find(load.shard());
+      sum.session_count += load.session_count();
+      sum.misplaced_session_count +=
+          area == gateway.area_starts.end()
+              ? load.session_count()
+              : count_misplaced_sessions(load, area->second, district_starts[load.shard()]);
+    }
+  }
+  return result;
+}
+
+void GatewayRegistry::send_directory(const proto::MoveLimits& limits) {
   proto::GatewayDirectory directory;
   for (const auto& [address, gateway] : gateways_) {
     proto::GatewayDirectory::Entry& entry = *directory.add_gateways();
@@ -170,14 +211,17 @@ void GatewayRegistry::send_directory() {
       entry.add_area_starts(start);
     }
   }
+  const std::string former_entries = std::exchange(entries_, directory.SerializeAsString());
+  directory.clear_gateways();
+  *directory.mutable_move_limits() = limits;
+  const std::string former_limits = std::exchange(limits_, directory.SerializeAsString());
+  const bool has_new_entries = entries_ != former_entries;
   proto::FromReplica message;
-  message.set_gateway_directory(directory.SerializeAsString());
-  const bool has_changed =
-      std::exchange(directory_, message.gateway_directory()) != message.gateway_directory();
   for (auto& [address, gateway] : gateways_) {
-    if (!std::exchange(gateway.has_directory, true) || has_changed) {
-      peers_.send(gateway.connection, message);
-    }
+    const bool needs_entries = !std::exchange(gateway.has_directory, true) || has_new_entries;
+    if (!needs_entries && limits_ == former_limits) continue;
+    message.set_gateway_directory(needs_entries ? entries_ + limits_ : limits_);
+    peers_.send(gateway.connection, message);
   }
 }
 

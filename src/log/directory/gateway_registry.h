@@ -4,6 +4,7 @@
 #include <map>
 
 #include "authority/apply/authority.h"
+#include "coordinator/move_pacer.h"
 #include "log/directory/character_sampler.h"
 #include "log/directory/slow_gateways.h"
 #include "log/peers/peer_table.h"
@@ -42,12 +43,16 @@ class GatewayRegistry {
   [[nodiscard]] Instant sample_characters(Instant now);
   void assign_districts();
   void assign_areas(Instant now);
-  void send_directory();
+  [[nodiscard]] std::vector<coordinator::GatewayLoad> collect_loads() const;
+  void send_directory(const proto::MoveLimits& limits);
 
   const Authority& authority_;
   PeerTable& peers_;
   std::map<std::string, Gateway> gateways_;  // By address.
-  std::string directory_;                    // The latest serialized GatewayDirectory.
+  // The two parts of the latest GatewayDirectory, each serialized as one.
+  std::string entries_;
+  std::string limits_;
+  coordinator::MovePacer pacer_;
   Instant plan_time_;
   std::map<std::uint32_t, AreaSchedule> area_schedules_;  // By district.
   CharacterSampler characters_{authority_};

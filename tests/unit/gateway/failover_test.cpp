@@ -135,6 +135,18 @@ TEST_F(FailoverTest, StaysWhileGatewayLoadsSnapshotOfNewLeader) {
   expect_same_session(player, 0);
 }
 
+// The gateway hears of the new leader, and its request for a snapshot then stays unanswered.
+TEST_F(FailoverTest, WaitsThreeSecondsForTheSnapshotOfANewLeader) {
+  Player& player = start_walker(2);
+  SimulatedHost& gateway = get_active_gateway(player);
+  cluster_.get_network().block(gateway, log_host_);
+  log_host_.post([this] { get_log().start_term(); });
+  cluster_.run_for(2'900ms);
+  EXPECT_EQ(&get_active_gateway(player), &gateway);
+  cluster_.run_for(600ms);
+  EXPECT_NE(&get_active_gateway(player), &gateway);
+}
+
 TEST_F(FailoverTest, ResumesOnRestartedSingleGateway) {
   Player& player = start_walker(1);
   SimulatedHost& gateway = get_active_gateway(player);

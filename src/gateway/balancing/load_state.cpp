@@ -1,0 +1,27 @@
+#include "gateway/balancing/load_state.h"
+
+#include "protocol/codec/move_limits.h"
+
+namespace nimbara::gateway {
+
+bool LoadState::is_departure_advised(ShardId shard, ObjectId character) const {
+  const proto::MoveLimits& limits = advisor.get_move_limits();
+  if (delays.get_delays(shard).minimum <= get_departure_threshold(limits)) return false;
+  const std::uint64_t group_count = std::max(
+      limits.departure_group_count(), delays.is_slowed_by_load() ? min_departure_group_count : 1);
+  const std::uint64_t hash = to_number(character) * 0x9E3779B97F4A7C15U >> 32U;
+  const auto period =
+      static_cast<std::uint64_t>(delays.get_update_time().time_since_epoch() / departure_period);
+  return (hash * group_count >> 32U) == period % group_count;
+}
+
+bool LoadState::decide_arrival(ShardId shard, Environment& environment, Instant now) const {
+  const proto::MoveLimits& limits = advisor.get_move_limits();
+  const bool lacks_room = limits.departure_group_count() != 0 &&
+                          delays.get_delays(shard).minimum > get_arrival_threshold(limits);
+  if (recovery.is_recovering(now) || lacks_room) return false;
+  return limits.arrival_group_count() == 0 ||
+         environment.draw_random_number() % limits.arrival_group_count() == 0;
+}
+
+}  // namespace nimbara::gateway

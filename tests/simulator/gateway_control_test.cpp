@@ -1,0 +1,87 @@
+// The moves of clients between gateways settle; see journal/gateway-control-loops.md.
+#include "tests/simulator/peak_city.h"
+#include "tests/support/slow_faults.h"
+
+namespace nimbara {
+namespace {
+
+constexpr double mean_network_load = 0.8;
+
+// Each machine has its own mean steal of up to 50%, and a new actual one about every 2 s. Its
+// network is a queue that the same CPUs serve, so each further client delays all others.
+class RandomSteal {
+ public:
+  explicit RandomSteal(PeakCity& city) : city_(city) {
+    while (mean_steals_.size() < city.gateways.size())
+      mean_steals_.push_back(0.5 * std::pow(draw_fraction(), 2));
+  }
+
+  void update_machines() {
+    for (std::size_t index = 0; index < city_.gateways.size(); ++index) {
+      SimulatedHost& gateway = *city_.gateways[index];
+      if (draw_fraction() < 0.1) {
+        const double steal = std::min(0.6, 2 * mean_steals_[index] * draw_fraction());
+        for (SimulatedHost* thread : city_.list_threads(gateway)) thread->cpu_share = 1 - steal;
+      }
+      const double load =
+          mean_network_load / gateway.cpu_share *
+          static_cast<double>(city_.count_sessions(gateway) * city_.gateways.size()) /
+          static_cast<double>(city_.players.size());
+      const Duration delay = from_seconds(load < 0.95 ? 0.003 / (1 - load) : 0.2 * load - 0.13);
+      gateway.network_delay = {delay / 2, delay * 3 / 2};
+    }
+  }
+
+ private:
+  double draw_fraction() { return std::uniform_real_distribution<double>()(random_); }
+
+  PeakCity& city_;
+  std::mt19937_64 random_{1};  // The steal must not depend on what the city does.
+  std::vector<double> mean_steals_;
+};
+
+// The parameter is the percentage of a CPU that the gateways' threads use.
+using GatewayStealTest = testing::TestWithParam<int>;
+
+TEST_P(GatewayStealTest, TwentyGatewaysAtEightyPercentLoadDoNotOscillate) {
+  PeakCity city({});
+  city.calibrate_gateways(GetParam() / 100.0);
+  RandomSteal steal(city);
+
+  const PeakCity::Report report = city.run_load(30s, [&] { steal.update_machines(); });
+
+  RecordProperty("switch_counts", testing::PrintToString(report.switch_counts));
+  RecordProperty("p99_latency_ms", static_cast<int>(report.p99_latency / 1ms));
+  EXPECT_LE(report.switch_count, city.players.size() * 2 / 5);
+  EXPECT_GT(report.switch_count, 0U) << "no client has left an overloaded gateway";
+  EXPECT_LE(report.max_latency, 5s);
+}
+
+INSTANTIATE_TEST_SUITE_P(CpuPercent, GatewayStealTest, testing::Values(50, 80));
+
+// The faults follow each other within the minute in which a contention would still pace the moves.
+TEST(GatewayControlTest, GatewayThatAloneIsSlowLosesItsClientsWithinThreeSeconds) {
+  PeakCity city({.gateway_count = 8});
+  city.calibrate_gateways(0.3);
+  SimulatedHost* gateway = nullptr;
+  for (const SlowFault& fault : {slow_faults.front(), slow_faults.back()}) {
+    gateway = city.gateways[gateway == nullptr ? 1 : 5];
+    ASSERT_GT(city.count_sessions(*gateway), 0U);
+    fault.apply_to(*gateway);
+    city.run_load(3s);
+    EXPECT_EQ(city.count_sessions(*gateway), 0U) << fault;
+    city.run_load(7s);
+  }
+}
+
+TEST(GatewayControlTest, DelayOfMostGatewaysMovesNoClientToTheOthers) {
+  PeakCity city({.gateway_count = 8});
+  for (std::size_t index = 0; index < 6; ++index) city.gateways[index]->network_delay = {8ms, 10ms};
+  city.run_load(3s);
+  for (std::size_t index = 0; index < 6; ++index)
+    city.gateways[index]->network_delay = {35ms, 40ms};
+  EXPECT_THAT(city.run_load(8s).switch_counts, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace nimbara
