@@ -25,6 +25,8 @@ namespace {
 constexpr Duration gateway_read_interval = 500us;
 constexpr std::size_t max_default_thread_count = 8;
 constexpr std::size_t max_sender_count = 2;
+// More writers would wait for the encoder (journal/frame-writers.md).
+constexpr std::size_t max_player_writer_count = 3;
 
 JoinToken load_access(const LogAccess& access, Role role) {
   if (access.join_token.empty()) {
@@ -162,6 +164,7 @@ void run_gateway(const GatewayArguments& arguments) {
   run_process<Gateway>(
       Role::gateway, arguments.access, {},
       {.handshake_thread_count = std::min(arguments.thread_count, get_default_thread_count()),
+       .player_writer_count = std::min(arguments.thread_count / 2, max_player_writer_count),
        .player_read_interval = gateway_read_interval},
       {.credentials = credentials,
        .listen_address = net::format_address(address),

@@ -15,6 +15,7 @@ namespace nimbara::net {
 
 class DownloadServer;
 class HandshakePool;
+class PlayerWriterPool;
 class SenderPool;
 class SocketPoller;
 
@@ -35,6 +36,7 @@ struct ConnectionSetup {
   ConnectionObserver* observer = nullptr;
   Duration handshake_timeout{};
   std::size_t* open_connection_count = nullptr;  // The counter of the event loop.
+  PlayerWriterPool* player_writers = nullptr;    // Belongs to the event loop.
   DownloadServer* download_server = nullptr;
 };
 

@@ -1,6 +1,5 @@
 // After the handshake the socket moves from Asio to the SocketPoller, and a message costs one
 // system call in each direction.
-#include <sys/socket.h>
 #include <unistd.h>
 
 #include <boost/asio/post.hpp>
@@ -8,6 +7,7 @@
 
 #include "core/limits.h"
 #include "net/connection.h"
+#include "net/player_writer_pool.h"
 #include "net/socket_poller.h"
 #include "net/tcp_info.h"
 #include "net/websocket_frames.h"
@@ -24,17 +24,18 @@ constexpr std::size_t max_byte_count_per_key = std::size_t{64} << 30U;
 // An accepted link between two loops.
 struct PlayerTransfer final : SocketTransfer {
   ~PlayerTransfer() override {
-    if (descriptor >= 0) ::close(descriptor);
+    if (descriptor < 0) return;
+    stream->detach_socket();
+    ::close(descriptor);
   }
   [[nodiscard]] std::shared_ptr<Connection> resume_connection(const ConnectionSetup& setup,
                                                               SenderPool& senders,
                                                               SocketPoller& poller) override;
 
   int descriptor = -1;
-  std::unique_ptr<TlsSession> tls;
+  std::shared_ptr<PlayerStream> stream;
   std::optional<FrameDecoder> decoder;
   std::optional<std::string> ping_payload;
-  std::string output;
 };
 
 class PlayerConnection final : public Connection, public PolledSocket, private FrameHandler {
@@ -45,18 +46,19 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
       : Connection(setup, player_limits),
         poller_(poller),
         handshakes_(handshakes),
+        writers_(*setup.player_writers),
         download_server_(setup.download_server),
         tls_context_(std::move(tls_context)) {}
 
   void enqueue(std::string message) override { enqueue_frame(Opcode::binary, std::move(message)); }
 
   void flush() override {
-    if (output_.empty()) return write_output();
-    output_ += take_wire_bytes();
+    if (ping_payload_ && !stream_->is_blocked()) enqueue_pong();
+    writers_.write_stream(stream_);
   }
 
   [[nodiscard]] std::size_t get_queued_byte_count() const override {
-    return frames_.size() + output_.size() - written_byte_count_;
+    return stream_->get_queued_byte_count();
   }
 
   [[nodiscard]] std::optional<SegmentCounts> read_segment_counts() const override {
@@ -64,14 +66,13 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
   }
 
   [[nodiscard]] std::unique_ptr<SocketTransfer> start_transfer() override {
-    flush();
+    stream_->write_queue();
     auto transfer = std::make_unique<PlayerTransfer>();
     poller_.remove_socket(descriptor_);
     transfer->descriptor = std::exchange(descriptor_, -1);
-    transfer->tls = std::move(tls_);
+    transfer->stream = std::move(stream_);
     transfer->decoder = std::move(decoder_);
     transfer->ping_payload = std::move(ping_payload_);
-    transfer->output = output_.substr(written_byte_count_);
     abandon_connection();
     return transfer;
   }
@@ -79,11 +80,10 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
   // The poller gets the socket only in the handler, so that no message precedes handle_established.
   // It then reports the socket if it is readable or writable.
   void finish_transfer(PlayerTransfer& transfer) {
-    tls_ = std::move(transfer.tls);
+    stream_ = transfer.stream;
     decoder_ = std::move(transfer.decoder);
     decoder_->set_handler(*this);
     ping_payload_ = std::move(transfer.ping_payload);
-    output_ = std::move(transfer.output);
     ErrorCode error;  // Asio only closes the socket, so the protocol is irrelevant.
     socket_.assign(asio::ip::tcp::v4(), transfer.descriptor, error);
     if (!error) transfer.descriptor = -1;
@@ -112,6 +112,8 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
                                   return fail(result.error, is_client && result.is_tls_error);
                                 if (result.download_request)
                                   return start_download(std::move(*result.download_request));
+                                stream_ = std::make_shared<PlayerStream>(std::move(tls_),
+                                                                         socket_.native_handle());
                                 if (const ErrorCode error = transfer_socket())
                                   return fail(error.message());
                                 report_established({});
@@ -135,10 +137,12 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
 
   void start_closing() override {
     enqueue_frame(Opcode::close, encode_close_payload(close_status_));
-    flush();
+    stream_->enqueue_end();
+    stream_->write_queue();
   }
 
   void release_transport() override {
+    if (stream_) stream_->detach_socket();
     if (descriptor_ >= 0) {
       poller_.close_socket(descriptor_);
     } else if (latest_step_id_) {
@@ -149,10 +153,10 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
   // A closing connection discards its input until the end of the stream, because closing a socket
   // with unread input sends a reset, which can destroy output that the peer has not read.
   void handle_readable(std::span<char> buffer) override {
-    if (tls_) tls_->prefetch_state();
+    stream_->prefetch_state();
     const ssize_t byte_count = poller_.read_socket(descriptor_, buffer);
     if (byte_count == 0) return fail("end of stream");
-    if (byte_count > 0 && tls_)
+    if (byte_count > 0 && stream_->has_tls())
       return decrypt_input({buffer.data(), static_cast<std::size_t>(byte_count)});
     if (byte_count > 0) return decode_input(buffer.first(byte_count));
     if (errno != EAGAIN) fail(get_errno_code().message());
@@ -162,7 +166,7 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
     if (state_ != State::established) return;
     thread_local boost::beast::flat_buffer plaintext;
     plaintext.clear();
-    const std::string error = tls_->decrypt(records, plaintext);
+    const std::string error = stream_->decrypt(records, plaintext);
     decode_input({static_cast<char*>(plaintext.data().data()), plaintext.size()});
     if (!error.empty()) fail(error);
   }
@@ -173,7 +177,9 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
   }
 
   void handle_writable() override {
-    if (!output_.empty()) write_output();
+    if (!stream_->resume_write() || !ping_payload_) return;
+    enqueue_pong();
+    stream_->write_queue();
   }
 
   void handle_message(std::string_view message) override {
@@ -193,68 +199,24 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
   void enqueue_frame(Opcode opcode, std::string payload) {
     std::optional<std::uint32_t> masking_key;
     if (key_generator_) masking_key = (*key_generator_)();
-    std::string frame = encode_frame(opcode, std::move(payload), masking_key);
-    frames_ = frames_.empty() ? std::move(frame) : std::move(frames_) + frame;
+    stream_->enqueue_frame(encode_frame(opcode, std::move(payload), masking_key));
   }
 
-  // Empties frames_, and returns their bytes for the socket, which are valid until the next call on
-  // this thread. All frames share TLS records.
-  [[nodiscard]] std::string_view take_wire_bytes() {
-    thread_local std::string frames;
-    thread_local boost::beast::flat_buffer records;
-    std::string(std::move(frames_)).swap(frames);
-    frames_.clear();
-    if (!tls_ || frames.empty()) return frames;
-    tls_->prefetch_state();
-    records.clear();
-    if (!tls_->encrypt_into(frames, records))
-      ::shutdown(descriptor_, SHUT_RDWR);  // The next read fails.
-    return {static_cast<const char*>(records.cdata().data()), records.size()};
-  }
-
-  void write_output() {
-    if (ping_payload_ && state_ == State::established) {
+  void enqueue_pong() {
+    if (state_ == State::established)
       enqueue_frame(Opcode::pong, *std::exchange(ping_payload_, std::nullopt));
-    }
-    const std::string_view bytes = take_wire_bytes();
-    if (!output_.empty()) {
-      output_ += bytes;
-      consume_output(write_socket(std::string_view(output_).substr(written_byte_count_)));
-    } else if (!bytes.empty()) {
-      output_ = bytes.substr(write_socket(bytes));
-    }
-    if (state_ == State::closing && output_.empty()) ::shutdown(descriptor_, SHUT_WR);
-  }
-
-  // Returns how many of `bytes` are sent or discarded.
-  [[nodiscard]] std::size_t write_socket(std::string_view bytes) const {
-    const ssize_t byte_count = ::send(descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL);
-    if (byte_count >= 0) return byte_count;
-    if (errno == EAGAIN) return 0;
-    // A read reports the error, after the messages that arrived before it.
-    ::shutdown(descriptor_, SHUT_RDWR);
-    return bytes.size();
-  }
-
-  void consume_output(std::size_t byte_count) {
-    written_byte_count_ += byte_count;
-    if (2 * written_byte_count_ < output_.size()) return;  // Keeps the copying linear.
-    output_.erase(0, std::exchange(written_byte_count_, 0));
-    output_.shrink_to_fit();
   }
 
   SocketPoller& poller_;
   HandshakePool* handshakes_;
+  PlayerWriterPool& writers_;
   DownloadServer* download_server_;
   std::optional<HandshakePool::StepId> latest_step_id_;
   OpenSslPointer<SSL_CTX> tls_context_;
-  std::unique_ptr<TlsSession> tls_;  // Null for ws://.
-  int descriptor_ = -1;              // Owned by poller_.
+  std::unique_ptr<TlsSession> tls_;       // During the handshake of wss://.
+  std::shared_ptr<PlayerStream> stream_;  // After the handshake.
+  int descriptor_ = -1;                   // Owned by poller_.
   CloseStatus close_status_ = CloseStatus::normal;
-  std::string frames_;  // Enqueued since the latest flush.
-  // What the socket has not accepted at once. The first written_byte_count_ bytes are sent by now.
-  std::string output_;
-  std::size_t written_byte_count_ = 0;
   // Clients only. It is not cryptographic: masks protect proxies from scripts in browsers only.
   std::optional<std::minstd_rand> key_generator_;
   std::optional<FrameDecoder> decoder_;

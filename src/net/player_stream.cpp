@@ -1,0 +1,93 @@
+#include "net/player_stream.h"
+
+#include <sys/socket.h>
+
+#include <utility>
+
+namespace nimbara::net {
+
+void PlayerStream::prefetch_state() const {
+  if (tls_) tls_->prefetch_state();
+}
+
+std::string PlayerStream::decrypt(std::string_view records, boost::beast::flat_buffer& plaintext) {
+  const std::scoped_lock lock(mutex_);
+  return tls_->decrypt(records, plaintext);
+}
+
+void PlayerStream::enqueue_frame(std::string frame) {
+  const std::scoped_lock lock(mutex_);
+  frames_ = frames_.empty() ? std::move(frame) : std::move(frames_) + frame;
+}
+
+void PlayerStream::enqueue_end() {
+  const std::scoped_lock lock(mutex_);
+  has_end_ = true;
+}
+
+std::size_t PlayerStream::get_queued_byte_count() const {
+  const std::scoped_lock lock(mutex_);
+  return frames_.size() + output_.size() - written_byte_count_;
+}
+
+bool PlayerStream::is_blocked() const {
+  const std::scoped_lock lock(mutex_);
+  return !output_.empty();
+}
+
+void PlayerStream::write_queue() {
+  prefetch_state();
+  const std::scoped_lock lock(mutex_);
+  if (descriptor_ < 0) return;
+  const std::string_view bytes = take_wire_bytes();
+  if (!output_.empty()) {
+    output_ += bytes;
+  } else if (!bytes.empty()) {
+    output_ = bytes.substr(write_socket(bytes));
+  }
+  shut_down_if_drained();
+}
+
+bool PlayerStream::resume_write() {
+  const std::scoped_lock lock(mutex_);
+  if (output_.empty()) return false;
+  written_byte_count_ += write_socket(std::string_view(output_).substr(written_byte_count_));
+  if (2 * written_byte_count_ >= output_.size()) {  // Keeps the copying linear.
+    output_.erase(0, std::exchange(written_byte_count_, 0));
+    output_.shrink_to_fit();
+  }
+  shut_down_if_drained();
+  return true;
+}
+
+void PlayerStream::detach_socket() {
+  const std::scoped_lock lock(mutex_);
+  descriptor_ = -1;
+}
+
+std::string_view PlayerStream::take_wire_bytes() {
+  thread_local std::string frames;
+  thread_local boost::beast::flat_buffer records;
+  std::string(std::move(frames_)).swap(frames);
+  frames_.clear();
+  if (!tls_ || frames.empty()) return frames;
+  records.clear();
+  if (!tls_->encrypt_into(frames, records))
+    ::shutdown(descriptor_, SHUT_RDWR);  // The next read fails.
+  return {static_cast<const char*>(records.cdata().data()), records.size()};
+}
+
+std::size_t PlayerStream::write_socket(std::string_view bytes) const {
+  const ssize_t byte_count = ::send(descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (byte_count >= 0) return byte_count;
+  if (errno == EAGAIN) return 0;
+  // A read reports the error, after the messages that arrived before it.
+  ::shutdown(descriptor_, SHUT_RDWR);
+  return bytes.size();
+}
+
+void PlayerStream::shut_down_if_drained() const {
+  if (has_end_ && frames_.empty() && output_.empty()) ::shutdown(descriptor_, SHUT_WR);
+}
+
+}  // namespace nimbara::net

@@ -1,0 +1,54 @@
+// The TLS session and the send queue of an established player link. Private to src/net.
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "net/tls_session.h"
+
+namespace nimbara::net {
+
+// Any thread may call write_queue; the other methods belong to the loop's thread.
+class PlayerStream {
+ public:
+  // `tls` is null for ws://. `descriptor` must stay open until detach_socket.
+  PlayerStream(std::unique_ptr<TlsSession> tls, int descriptor)
+      : tls_(std::move(tls)), descriptor_(descriptor) {}
+
+  [[nodiscard]] bool has_tls() const { return tls_ != nullptr; }
+  void prefetch_state() const;
+  // See TlsSession::decrypt. Requires has_tls.
+  [[nodiscard]] std::string decrypt(std::string_view records, boost::beast::flat_buffer& plaintext);
+
+  void enqueue_frame(std::string frame);
+  // The socket is shut down for sending when it has accepted the queue.
+  void enqueue_end();
+  [[nodiscard]] std::size_t get_queued_byte_count() const;
+  // Returns whether the socket has refused a part of a write, which waits for resume_write.
+  [[nodiscard]] bool is_blocked() const;
+
+  // Encrypts the queued frames into shared records, and sends them unless is_blocked.
+  void write_queue();
+  // Call it when the socket is writable. Returns whether a write was blocked.
+  bool resume_write();
+  // Waits for a write in progress. Later writes do nothing.
+  void detach_socket();
+
+ private:
+  // These three require mutex_. The result of the first is valid until its next call on the thread.
+  [[nodiscard]] std::string_view take_wire_bytes();
+  // Returns how many of `bytes` are sent or discarded.
+  [[nodiscard]] std::size_t write_socket(std::string_view bytes) const;
+  void shut_down_if_drained() const;
+
+  const std::unique_ptr<TlsSession> tls_;
+  mutable std::mutex mutex_;  // Guards *tls_ and the following members.
+  int descriptor_;
+  bool has_end_ = false;
+  std::string frames_;  // Enqueued since the latest write.
+  // What the socket has not accepted at once. The first written_byte_count_ bytes are sent by now.
+  std::string output_;
+  std::size_t written_byte_count_ = 0;
+};
+
+}  // namespace nimbara::net

@@ -1,0 +1,112 @@
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "tests/support/server_certificate.h"
+#include "tests/support/temporary_directory.h"
+#include "tests/unit/net/scripted_process.h"
+
+namespace nimbara::net {
+namespace {
+
+constexpr std::size_t writer_count = 3;
+
+std::size_t count_writer_threads() {
+  return std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/task"),
+                               [](const auto& entry) {
+                                 std::string name;
+                                 std::ifstream(entry.path() / "comm") >> name;
+                                 return name == "writer";
+                               });
+}
+
+// The parameter is the scheme.
+class PlayerWriterTest : public testing::TestWithParam<std::string> {
+ protected:
+  // Connects `link_count` links, and runs `send` in a poll of the server. The client echoes each
+  // short message, so the server decrypts while its writers encrypt. Returns when all have ended.
+  void run_links(std::size_t link_count, const std::function<void()>& send) {
+    server_.connect_callback = [&](ConnectionId id) { server_links_.push_back(id); };
+    server_.poll_callback = [&] {
+      if (server_links_.size() == link_count) send();
+      return Instant::max();
+    };
+    client_.message_callback = [&](ConnectionId id) {
+      std::string message = std::move(client_.messages.back());
+      if (message.size() < 100) client_.host.send(id, message);
+      received_messages_[id].push_back(std::move(message));
+    };
+    client_.disconnect_callback = [&] {
+      if (client_.disconnect_count == link_count) loop_.stop();
+    };
+    for (std::size_t index = 0; index < link_count; ++index) client_.dial_process(server_);
+    loop_.run();
+    ASSERT_EQ(received_messages_.size(), link_count);
+  }
+
+  void send_to_all_links(const std::string& message) {
+    for (const ConnectionId id : server_links_) {
+      server_.host.send(id, message);
+      server_.host.flush_messages();
+    }
+  }
+  void close_all_links() {
+    for (const ConnectionId id : std::exchange(server_links_, {})) server_.host.close(id);
+  }
+
+  TemporaryDirectory directory_;
+  ServerCertificate certificate_ = make_server_certificate(directory_.get_path());
+  EventLoop loop_{{.player_writer_count = writer_count}};
+  ScriptedProcess server_{
+      loop_, {.listen_address = GetParam() + "://:0", .server_certificate = certificate_}};
+  ScriptedProcess client_{loop_, {.gateway_authority_file = certificate_.chain_file}};
+  std::vector<ConnectionId> server_links_;
+  std::map<ConnectionId, std::vector<std::string>> received_messages_;
+};
+
+INSTANTIATE_TEST_SUITE_P(, PlayerWriterTest, testing::Values("ws", "wss"),
+                         [](const auto& parameter) { return parameter.param; });
+
+// Each burst waits for the echoes of the previous one's first message only.
+TEST_P(PlayerWriterTest, BurstsArriveInOrderAndBeforeTheClose) {
+  constexpr std::size_t link_count = 100;
+  constexpr std::size_t burst_count = 30;
+  std::vector<std::string> sent_messages;
+  run_links(link_count, [&] {
+    if (server_.messages.size() + 2 * link_count < sent_messages.size() * link_count) return;
+    for (int index = 0; index < 3; ++index)
+      send_to_all_links(sent_messages.emplace_back(fmt::format("frame {}", sent_messages.size())));
+    if (sent_messages.size() == 3 * burst_count) close_all_links();
+  });
+  for (const auto& [id, messages] : received_messages_) ASSERT_EQ(messages, sent_messages);
+  EXPECT_EQ(count_writer_threads(), writer_count);
+}
+
+TEST_P(PlayerWriterTest, LoopContinuesTheWritesThatTheSocketsRefuse) {
+  std::vector<std::string> sent_messages;
+  std::size_t queued_byte_count = 0;
+  run_links(4, [&] {
+    if (sent_messages.empty()) {
+      for (char letter = 'A'; letter <= 'z'; ++letter)
+        send_to_all_links(sent_messages.emplace_back(60'000, letter));
+      send_to_all_links(sent_messages.emplace_back("last"));
+      queued_byte_count = server_.host.get_queued_byte_count(server_links_.front());
+    } else if (server_.messages.size() == server_links_.size()) {
+      close_all_links();
+    }
+  });
+  EXPECT_GT(queued_byte_count, 1'000'000U);
+  for (const auto& [id, messages] : received_messages_) ASSERT_TRUE(messages == sent_messages);
+}
+
+TEST_P(PlayerWriterTest, ShortBurstStartsNoThread) {
+  run_links(4, [&] {
+    send_to_all_links("frame");
+    close_all_links();
+  });
+  EXPECT_EQ(count_writer_threads(), 0U);
+}
+
+}  // namespace
+}  // namespace nimbara::net
