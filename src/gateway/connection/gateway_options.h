@@ -40,7 +40,7 @@ struct GatewayOptions {
   // Threads that serve clients, the main one included. Above 1, the Environment is a StageHost.
   std::size_t max_thread_count = 1;
   // Above this mean, another thread starts. It limits the duration of a round.
-  std::size_t sessions_per_thread = 640;
+  std::size_t sessions_per_thread = 1'100;
 };
 
 }  // namespace nimbara
