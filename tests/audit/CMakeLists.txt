@@ -22,6 +22,7 @@ endfunction()
 
 add_audit_unit_test(TimerDeadlines timer_deadlines.test.js)
 add_audit_unit_test(Fences fences.test.js)
+add_audit_unit_test(RowTable row_table.test.js)
 add_audit_unit_test(ViewDecoder view_decoder.test.js)
 
 # Sanitizers slow the servers about tenfold, so they can't follow the workload.

@@ -138,6 +138,7 @@ const { values: options } = parseArgs({
     seed: { type: "string", default: "1" },
     scripted: { type: "boolean" },
     "shard-count": { type: "string", default: "1" },
+    "notice-batches": { type: "string", default: "0" },
     long: { type: "boolean" },
     fault: { type: "string", multiple: true },
     "safety-only": { type: "boolean" },
@@ -147,7 +148,8 @@ const { values: options } = parseArgs({
 });
 const seed = parseInteger("seed", options.seed, 0, 999_999_999);
 const shardCount = parseInteger("shard-count", options["shard-count"], 1, 16);
-const world = { shardCount, isScripted: options.scripted || shardCount > 1 };
+const noticeBatchCount = parseInteger("notice-batches", options["notice-batches"], 0, 1000);
+const world = { shardCount, noticeBatchCount, isScripted: options.scripted || shardCount > 1 };
 const unknownFault = options.fault?.find((name) => !listFaultNames(world).includes(name));
 if (unknownFault)
   throw new Error(`--fault ${unknownFault} is not one of ${listFaultNames(world).join(", ")}`);

@@ -7,32 +7,12 @@ import { EventChecks } from "./event_checks.js";
 import { findOtherParty } from "./game_rules.js";
 import { HistoryChecks } from "./history_checks.js";
 import { Replay } from "./replay.js";
+import { mergeLogs } from "./saved_log.js";
 import { DistrictState, ReplayState } from "./saved_state.js";
 import { decodeMessage } from "./schema.js";
 import { ScriptChecks } from "./script_checks.js";
 import { SessionChecks } from "./session_checks.js";
 import { Timeline } from "./timeline.js";
-
-// Yields the entries of all `logs` by time, except that an entry waits for its causes.
-async function* mergeLogs(logs, crossings) {
-  const iterators = logs.map((log) => log[Symbol.asyncIterator]?.() ?? log.values());
-  const readEntry = async (shard) => {
-    const { value } = await iterators[shard].next();
-    return value && { ...value, shard };
-  };
-  const heads = await Promise.all(logs.map((_, shard) => readEntry(shard)));
-  const getTime = ({ record }) => Number(record?.wall_time_us ?? 0);
-  while (heads.some(Boolean)) {
-    const candidates = heads
-      .filter(Boolean)
-      .sort((first, second) => getTime(first) - getTime(second));
-    const entry =
-      candidates.find(({ record }) => !record || crossings.areCausesApplied(record)) ??
-      candidates[0];
-    yield entry;
-    heads[entry.shard] = await readEntry(entry.shard);
-  }
-}
 
 // `evidence` has the fields of a run's record (record.js), and:
 //   logs         for each shard its saved DumpEntry messages, as an array or asynchronously

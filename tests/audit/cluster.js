@@ -71,8 +71,8 @@ export class Cluster {
   retiredDisks = [];
   unexpectedExits = [];
 
-  constructor(executable, directory, { shardCount, isScripted }) {
-    Object.assign(this, { executable, directory, shardCount, isScripted });
+  constructor(executable, directory, { shardCount, isScripted, noticeBatchCount }) {
+    Object.assign(this, { executable, directory, shardCount, isScripted, noticeBatchCount });
     this.cityDirectory = path.join(directory, "city");
     this.administrator = new Administrator(executable, this.cityDirectory);
   }
@@ -194,7 +194,7 @@ export class Cluster {
         ...["log", "--address", server.address, "--data-directory", `${server.disk}/data`],
         ...["--archive-directory", `${server.disk}/archive`, ...sizes, ...THRESHOLDS],
       ],
-      simulation: ["simulate", "--name", server.name],
+      simulation: ["simulate", "--name", server.name, "--notice-batches", this.noticeBatchCount],
       gateway: ["gateway", "--listen", server.address, ...advertisement],
     };
     const commandLine = [

@@ -13,10 +13,10 @@ function computeDigest(bytes) {
   return createHash("sha1").update(bytes).digest("hex");
 }
 
-// A directory with `data` and `archive`. Its summary uses the binary dump, which is far smaller.
+// The directory `name`, with a replica's data and archive. Its summary uses the binary dump, which is far smaller.
 export class DiskDump {
-  constructor(executable, name) {
-    Object.assign(this, { executable, name });
+  constructor(executable, name, dataPath = "data", archivePath = "archive") {
+    Object.assign(this, { executable, name, dataPath, archivePath });
   }
 
   async summarize() {
@@ -53,9 +53,9 @@ export class DiskDump {
   #spawnDump(format) {
     const commandLine = [
       "dump",
-      `${this.name}/data`,
+      `${this.name}/${this.dataPath}`,
       "--archive-directory",
-      `${this.name}/archive`,
+      `${this.name}/${this.archivePath}`,
     ];
     return spawn(this.executable, [...commandLine, "--format", format], {
       stdio: ["ignore", "pipe", "inherit"],

@@ -1,8 +1,8 @@
 // Loans, as docs/internals/districts.md specifies them. A loan has copies of a group's roots, and takes their
 // contents out of the table of objects.
-import { findDifferences } from "./object_state.js";
+import { findDifferences, flattenObject } from "./object_state.js";
 
-const LENT_FIELDS = [
+export const LENT_FIELDS = [
   ...["unique_key", "links", "quantity", "balance"],
   ...["public_state", "controller_state", "server_state"],
 ];
@@ -32,6 +32,11 @@ export class Loans {
     table.usedIds.add(id);
     table.messages.set(id, { id, sender: root, target: borrower, loan, shards, time: table.wallTime });
     table.observer.count(roots.length > 1 ? "group loan" : "loan");
+  }
+
+  // Returns the replay's form of a checkpoint's Loan, whose message has `items`.
+  loadLoan({ lent_roots, roots = [] }, items) {
+    return { lentRoots: lent_roots.map(flattenObject), roots: roots.map(flattenObject), items: items.map(flattenObject) };
   }
 
   // Calls `applyTransaction` while the copies of the loans replace the lent roots.

@@ -17,7 +17,7 @@ export function formatPosture({ pitch = 0, roll = 0, animation_state = "" } = {}
 export function flattenObject(message) {
   const { data = {} } = message;
   const { input = {} } = data;
-  const { position = {}, velocity = {}, heading = 0 } = message.pose ?? {};
+  const { instance = 0, position = {}, velocity = {}, heading = 0 } = message.pose ?? {};
   const { x = 0, y = 0, z = 0 } = position;
   const { x: vx = 0, y: vy = 0, z: vz = 0 } = velocity;
   return {
@@ -26,6 +26,7 @@ export function flattenObject(message) {
     partition: message.partition ?? 0,
     epoch: Number(message.epoch ?? 0),
     tick: Number(message.tick ?? 0),
+    instance,
     x,
     y,
     z,

@@ -1,7 +1,7 @@
 // The objects and messages of the whole city, and the operations of a transaction on them.
 import { Loans } from "./loans.js";
 import { compareIds, flattenObject, formatMotionState, formatResult, getAssetName } from "./object_state.js";
-import { ResultCode, decodeMessage } from "./schema.js";
+import { ResultCode, decodeMessage, decodeValue } from "./schema.js";
 import { getOrInsert } from "./support.js";
 
 export class ObjectTable {
@@ -56,9 +56,24 @@ export class ObjectTable {
     return object;
   }
 
+  // Adds a Message of a checkpoint of `shard`.
+  loadMessage({ id, sender, target, amount = 0, items = [], payload, is_returned, loan }, shard) {
+    const message = { id, sender, target, isReturned: is_returned, shards: [shard], time: this.wallTime };
+    this.usedIds.add(id);
+    if (loan) {
+      this.messages.set(id, { ...message, loan: this.loans.loadLoan(loan, items) });
+      return;
+    }
+    const { script } = decodeMessage("MessagePayload", payload);
+    this.messages.set(id, { ...message, amount: Number(amount), heldItems: items.map(flattenObject), script });
+  }
+
   // Returns the changes of cash and items.
-  applyTransaction(batch, { operations = [] }) {
+  applyTransaction(batch, { operations = [], events = [] }) {
     this.#changes = [];
+    const isErasure = ({ name, payload }) => name === "staff_outcome" && decodeValue(payload).command === "erase";
+    if (operations.some(({ release_key }) => release_key) && !events.some(isErasure))
+      this.observer.report("P13", "a transaction other than an erasure releases a key");
     for (const operation of operations) this.#applyOperation(batch, operation);
     return this.#changes;
   }
@@ -165,8 +180,8 @@ export class ObjectTable {
         if (pose || sections.layers) change(object).jumpSlot = batch.slot;
         Object.assign(change(object), sections);
         if (!pose) break;
-        const { x, y, z, vx, vy, vz, heading } = flattenObject({ pose });
-        Object.assign(change(object), { x, y, z, vx, vy, vz, heading });
+        const { instance, x, y, z, vx, vy, vz, heading } = flattenObject({ pose });
+        Object.assign(change(object), { instance, x, y, z, vx, vy, vz, heading });
         break;
       }
       case "transfer": {
@@ -217,6 +232,9 @@ export class ObjectTable {
           fields.result.code === ResultCode.RESULT_UNAVAILABLE ? this.touchObject(batch, fields.character) : change(fields.character),
           fields,
         );
+        break;
+      case "release_key":
+        change(fields.object).unique_key = "";
         break;
       default:
         this.observer.report("P13", `no action of the workload permits the operation ${type}`);

@@ -5,6 +5,7 @@ import { Fences } from "./fences.js";
 import { findDifferences, flattenObject, formatPosture } from "./object_state.js";
 import { ObjectTable } from "./object_table.js";
 import { MovementExpander } from "./packed_movement.js";
+import { RowTable } from "./row_table.js";
 import { Kind, QUANTA_PER_METER, decodeMessage } from "./schema.js";
 import { getOrInsert } from "./support.js";
 
@@ -26,6 +27,7 @@ export class Replay extends ObjectTable {
   index = 0;
   crossings = new Crossings(this);
   fences = new Fences(this);
+  rowTable = new RowTable(this);
   doorsWithPendingGrant = new Map(); // The value counts the owner's steps since the grant.
   #shards = new Map();
   #lastCounter;
@@ -78,6 +80,8 @@ export class Replay extends ObjectTable {
     if (record.claim_key && !record.claim_key.object) this.#registerCharacter(record.claim_key);
     if (record.change_player_slots) this.#changePlayerSlots(record.change_player_slots);
     if (record.change_definition) this.#changeDefinition(record.change_definition);
+    if (record.reserve_rows) this.rowTable.reserveRows(record.reserve_rows);
+    if (record.create_rows) this.rowTable.createRows(record.create_rows);
     if (record.recover_messages) this.#checkRoutes(record.recover_messages);
     const changedRoots = [...grants, ...departures];
     if (record.session_record) this.#applySessionRecord(record.session_record, changedRoots);
@@ -93,6 +97,32 @@ export class Replay extends ObjectTable {
       this.#placedObjects.push(this.objects.get(object));
     }
     for (const object of this.#placedObjects.splice(0)) this.crossings.checkMargin(object);
+  }
+
+  // Starts from the first checkpoint of each shard of a restored city, in which no session is open.
+  loadRestoredShards(states) {
+    this.definition = states[0].definition;
+    this.#lastCounter = states[0].last_counter;
+    for (const [shard, { last_session, last_counter, objects = [], messages = [], player_slots = [] }] of states.entries()) {
+      this.shard = shard;
+      Object.assign(this.#shardState, { lastSession: last_session, lastCounter: last_counter });
+      this.#changePlayerSlots({ granted_slots: player_slots });
+      for (const message of objects) {
+        const object = this.insertObject(flattenObject(message));
+        if (object.holder === "0") object.shard = shard;
+      }
+      for (const message of messages) this.loadMessage(message, shard);
+    }
+  }
+
+  // Returns a copy of what a restore must keep; restore_checks.js compares two of them.
+  captureState() {
+    const shards = [...this.#shards].sort(([first], [second]) => first - second).map(([shard, { lastSession, lastCounter = 0 }]) => ({
+      lastSession,
+      lastCounter: shard === 0 ? this.#lastCounter : lastCounter,
+    }));
+    const playerSlots = [...this.#shards.get(0).playerSlots].sort();
+    return structuredClone({ definition: this.definition, objects: this.objects, messages: this.messages, shards, playerSlots });
   }
 
   checkCheckpoint({ objects = [], messages = [], player_slots = [] }) {
@@ -150,13 +180,18 @@ export class Replay extends ObjectTable {
   #createWorld({ definition, objects = [] }) {
     this.definition = definition;
     for (const message of objects) {
-      const object = this.#insertUnownedObject(message);
+      const object = this.insertUnownedObject(message);
       if (object.layers !== 0) object.session = GENESIS_SESSION;
       this.#lastCounter = Math.max(this.#lastCounter, Number(object.id));
     }
   }
 
-  #insertUnownedObject(message) {
+  // Returns the next of the ids that shard 0's log allocates.
+  allocateId() {
+    return `${++this.#lastCounter}`;
+  }
+
+  insertUnownedObject(message) {
     const object = this.insertObject(flattenObject(message));
     if (object.holder === "0") Object.assign(object, { shard: this.shard, epoch: 1 });
     return object;
@@ -164,14 +199,14 @@ export class Replay extends ObjectTable {
 
   #registerCharacter(claim) {
     const { new_character, spawn_points } = this.definition;
-    const counter = ++this.#lastCounter;
-    const pose = spawn_points[counter % spawn_points.length];
+    const id = this.allocateId();
+    const pose = spawn_points[Number(id) % spawn_points.length];
     const data = { ...new_character, unique_key: claim.key };
     for (const section of ["public_state", "controller_state"]) {
       const parts = [data[section], claim[section]].map((text = "") => Buffer.from(text, "base64"));
       data[section] = Buffer.concat(parts).toString("base64");
     }
-    this.#insertUnownedObject({ id: `${counter}`, pose, data });
+    this.insertUnownedObject({ id, pose, data });
   }
 
   #changePlayerSlots({ released_characters = [], granted_slots = [] }) {
@@ -184,7 +219,7 @@ export class Replay extends ObjectTable {
   #changeDefinition({ definition, new_objects = [] }) {
     if (this.shard === 0) this.definition = definition;
     for (const message of new_objects)
-      this.#insertUnownedObject({ ...message, id: `${++this.#lastCounter}` });
+      this.insertUnownedObject({ ...message, id: this.allocateId() });
   }
 
   #checkGroupOwner({ id, shard, session, partition, links }) {
@@ -378,7 +413,9 @@ export class Replay extends ObjectTable {
     return object;
   }
 
-  #checkSpeed({ id, kind, links, vx, vy, vz, server_state, motion_state }) {
+  // On a level, bodies jump and fall, and a pose report may be ahead of the speed limit.
+  #checkSpeed({ id, kind, links, instance, vx, vy, vz, server_state, motion_state }) {
+    if (this.definition.levels?.some((level) => (level.instance ?? 0) === instance)) return;
     const speed = ((Math.hypot(vx, vy, vz) - 1) * STEPS_PER_SECOND) / QUANTA_PER_METER;
     const isWalking = kind === Kind.KIND_PLAYER_CHARACTER && links.length === 0;
     const hasMomentum = isWalking && BigInt.asUintN(MOMENTUM_STEP_COUNT_WIDTH, BigInt(motion_state.counters ?? 0) >> BigInt(MOMENTUM_STEP_COUNT_SHIFT)) > 0n;

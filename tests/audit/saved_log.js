@@ -1,4 +1,4 @@
-// Finds the saved log of one shard in the summaries of its replicas' dumps (dump.js).
+// Finds the saved log of each shard in the summaries of its replicas' dumps (dump.js), and merges the logs.
 
 // Returns the highest index at which a majority of `disks` has the same entry.
 function findLastIndex(disks) {
@@ -56,5 +56,26 @@ export async function* readSavedEntries(summaries, savedEntries) {
     }
     if (nextIndex < endIndex)
       throw new Error(`the JSON dump of ${dump.name} lacks index ${nextIndex}`);
+  }
+}
+
+// Yields the entries of all `logs` by time, except that an entry waits for its causes.
+export async function* mergeLogs(logs, crossings) {
+  const iterators = logs.map((log) => log[Symbol.asyncIterator]?.() ?? log.values());
+  const readEntry = async (shard) => {
+    const { value } = await iterators[shard].next();
+    return value && { ...value, shard };
+  };
+  const heads = await Promise.all(logs.map((_, shard) => readEntry(shard)));
+  const getTime = ({ record }) => Number(record?.wall_time_us ?? 0);
+  while (heads.some(Boolean)) {
+    const candidates = heads
+      .filter(Boolean)
+      .sort((first, second) => getTime(first) - getTime(second));
+    const entry =
+      candidates.find(({ record }) => !record || crossings.areCausesApplied(record)) ??
+      candidates[0];
+    yield entry;
+    heads[entry.shard] = await readEntry(entry.shard);
   }
 }

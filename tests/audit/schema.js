@@ -5,7 +5,7 @@ import protobuf from "protobufjs";
 
 const root = new protobuf.Root();
 root.resolvePath = (_, target) => fileURLToPath(new URL(`../../src/${target}`, import.meta.url));
-root.loadSync(["protocol/client.proto", "protocol/game.proto", "protocol/record.proto"], {
+root.loadSync(["backup", "client", "game", "record"].map((name) => `protocol/${name}.proto`), {
   keepCase: true,
 });
 
