@@ -1,27 +1,34 @@
 // Checks a record, and then checks the checks: each must report its corruption of the record.
+import { checkCombat } from "./combat_checks.js";
 import { CORRUPTIONS } from "./corruptions.js";
+import { checkErasures, checkImports } from "./export_checks.js";
+import { checkLevels } from "./level_checks.js";
 import { checkQueries } from "./query_checks.js";
+import { checkQueue } from "./queue_checks.js";
+import { checkSavedStates } from "./saved_state_checks.js";
+import { summarizeRecord } from "./summary.js";
 import { checkViews } from "./view_checks.js";
 
 const MAX_WAIT_MS = 5000;
 const EVENT_RETENTION_MS = 20_000;
-const SAMPLED_SESSION_COUNT = 3; // The corrupted records have only their frames.
+const SAMPLED_SESSION_COUNT = 8; // The corrupted records have only their frames, and those in the first city's arena.
 // A machine that is short of CPU time can fail these without a wrong answer.
 const TIMING_CHECKS = new Set(["input_wait", "stale_object", "deleted_object", "absent_object"]);
 
 function checkSessions({ actions, sessions }, report) {
   const deletions = new Map(actions.filter(({ name }) => name === "delete_row").map((action) => [action.values.token, action]));
-  for (const { player, sequence, name, values, code, sendTime, resultTime } of actions) {
+  for (const { player, cityIndex, sequence, name, values, code, sendTime, resultTime } of actions) {
     const description = `${player} #${sequence} ${name} has the result ${code} after ${Math.round(resultTime - sendTime)} ms`;
     const mayBeDeleted = name === "update_row" && deletions.get(values.token)?.sendTime < resultTime;
     if (code !== "ok" && code !== "rate_limited" && !(code === "unknown_target" && mayBeDeleted)) report("result", sendTime, description);
     // The limit holds for an unimpaired client, so the stalls of its own link don't count.
-    const { stalls } = sessions.find((session) => session.player === player);
+    const { stalls } = sessions.find((session) => session.player === player && session.cityIndex === cityIndex);
     const stallMs = Math.max(0, ...stalls.map(({ startTime, endTime }) => Math.min(endTime, resultTime) - Math.max(startTime, sendTime)));
     if (resultTime - sendTime - stallMs > MAX_WAIT_MS) report("input_wait", sendTime, description);
   }
-  const broadcasts = new Map(actions.filter(({ name, code }) => name === "broadcast" && code === "ok").map((action) => [action.values.token, action]));
-  for (const { player, events, gapTimes, secrets, endReason, frames } of sessions) {
+  const savedBroadcasts = actions.filter(({ name, code }) => name === "broadcast" && code === "ok");
+  for (const { player, cityIndex, events, gapTimes, secrets, endReason, frames } of sessions) {
+    const broadcasts = new Map(savedBroadcasts.filter((action) => action.cityIndex === cityIndex).map((action) => [action.values.token, action]));
     const endTime = frames.at(-1).time;
     const tokens = new Set(events);
     if (endReason) report("session_end", endTime, `${player}: ${endReason}`);
@@ -34,7 +41,8 @@ function checkSessions({ actions, sessions }, report) {
   }
 }
 
-const CHECKERS = { queries: checkQueries, views: checkViews, sessions: checkSessions };
+const CHECKERS = { queries: checkQueries, views: checkViews, sessions: checkSessions, savedStates: checkSavedStates, queue: checkQueue,
+  levels: checkLevels, combat: checkCombat, imports: checkImports, erasures: checkErasures };
 
 // Returns the messages by check.
 function findViolations(record, checkers) {
@@ -49,27 +57,27 @@ function findViolations(record, checkers) {
   return violations;
 }
 
+// Returns the checks that miss their corruption of the record.
+function findIneffectiveChecks(record) {
+  const isSampled = ({ room, cityIndex }, index) => index < SAMPLED_SESSION_COUNT || (room !== undefined && cityIndex === 0);
+  const sample = { ...record, sessions: record.sessions.map((session, index) => (isSampled(session, index) ? session : { ...session, frames: session.frames.slice(0, 1) })) };
+  return Object.entries(CORRUPTIONS).flatMap(([checkerName, corruptions]) => {
+    const sampleViolations = findViolations(sample, [CHECKERS[checkerName]]);
+    return Object.keys(corruptions).filter((check) => {
+      if (check.includes("notice") && record.noticeBatchCount === 0) return false;
+      const messages = findViolations(corruptions[check](sample), [CHECKERS[checkerName]]).get(check) ?? [];
+      return messages.length <= (sampleViolations.get(check)?.length ?? 0);
+    });
+  });
+}
+
 // Prints the report. Returns the names of the violated checks, and of those that miss their corruption.
-export function checkRecord(record) {
+export function checkRecord(record, isSafetyOnly) {
   const violations = findViolations(record, Object.values(CHECKERS));
-  const sumSessions = (getCount) => record.sessions.reduce((sum, session) => sum + getCount(session), 0);
-  console.log(JSON.stringify({
-    faultCount: record.faults.length,
-    actionCount: record.actions.length,
-    pageCount: record.actions.filter(({ detail }) => detail?.page).length,
-    stateCount: sumSessions(({ frames }) => frames.reduce((sum, { states }) => sum + states.length, 0)),
-    threadMoveCount: sumSessions(({ threadMoveCount }) => threadMoveCount),
-    eventGapCount: sumSessions(({ gapTimes }) => gapTimes.length),
-    maxWaitMs: Math.round(record.actions.reduce((max, { sendTime, resultTime }) => Math.max(max, resultTime - sendTime), 0)),
-  }));
+  console.log(summarizeRecord(record));
   for (const [check, messages] of violations) {
     console.log([`${TIMING_CHECKS.has(check) ? "TIMING" : "WRONG"} ${check}: ${messages.length}`, ...messages.slice(0, 5)].join("\n  "));
   }
-  const sample = { ...record, sessions: record.sessions.map((session, index) => (index < SAMPLED_SESSION_COUNT ? session : { ...session, frames: session.frames.slice(0, 1) })) };
-  const sampleViolations = findViolations(sample, Object.values(CHECKERS));
-  const ineffectiveChecks = Object.entries(CORRUPTIONS).flatMap(([checkerName, corruptions]) => Object.keys(corruptions).filter((check) => {
-    const messages = findViolations(corruptions[check](sample), [CHECKERS[checkerName]]).get(check) ?? [];
-    return messages.length <= (sampleViolations.get(check)?.length ?? 0);
-  }));
-  return { violatedChecks: [...violations.keys()], ineffectiveChecks };
+  const selectChecks = (checks) => checks.filter((check) => !(isSafetyOnly && TIMING_CHECKS.has(check)));
+  return { violatedChecks: selectChecks([...violations.keys()]), ineffectiveChecks: selectChecks(findIneffectiveChecks(record)) };
 }

@@ -1,70 +1,28 @@
-// One player's load. It records each action, result, frame and session change.
-import { WebSocket } from "ws";
+// A resident of the city's instance, which walks, drives, teleports, attacks, and writes and queries rows.
 import { sleep } from "../audit/support.js";
+import { Resident } from "./resident.js";
 import { CENTER_M, GROUP_COUNT, ROW_TYPES } from "./world.js";
 
-const WEIGHTS = { scanIndex: 6, readGroup: 6, createRow: 5, updateRow: 8, deleteRow: 3, listPlayers: 2, broadcast: 2, travel: 1, stallLink: 1 };
+const WEIGHTS = { scanIndex: 6, readGroup: 6, createRow: 5, updateRow: 8, deleteRow: 3, listPlayers: 2, broadcast: 2, travel: 1, stallLink: 1, attack: 3 };
 const ACTIVITIES = Object.entries(WEIGHTS).flatMap(([name, weight]) => Array(weight).fill(name));
+const INITIAL_ROW_COUNT = 48;
 const MAX_ROW_COUNT = 240; // A group then fits in one page of 100.
 
-export class Player {
-  #sockets = new Set();
-  #sequence = 0;
+export class Player extends Resident {
   #tokenCount = 0;
   #destination;
 
   // `rows` lists the existing rows, and all players share it.
-  constructor(index, random, record, rows) {
-    Object.assign(this, { index, name: `player_${index}`, random, record, rows });
+  constructor(index, random, record, residents, rows) {
+    super(index, random, record, residents);
+    this.rows = rows;
   }
 
   async logIn(cluster) {
-    const { name, record } = this;
-    const sockets = this.#sockets;
-    const session = { player: name, frames: [], stalls: [], secrets: [], events: [], gapTimes: [], threadMoveCount: 0 };
-    record.sessions.push((this.session = session));
-    class RecordingSocket extends WebSocket {
-      constructor(...values) {
-        super(...values);
-        sockets.add(this);
-        this.on("close", () => sockets.delete(this));
-        this.on("message", (bytes) => {
-          for (const [, owner] of Buffer.from(bytes).toString("latin1").matchAll(/SECRET:(\w+);/g)) {
-            if (!session.secrets.includes(owner)) session.secrets.push(owner);
-          }
-        });
-      }
-    }
-    const client = (this.client = cluster.startClient(name, { WebSocket: RecordingSocket }));
-    let frame = { removedIds: [] };
-    let gateway;
-    client.on("connection", ({ type, address }) => {
-      if (type !== "switched") return;
-      frame.hasWelcome = true;
-      if (address === gateway) ++session.threadMoveCount;
-    });
-    client.on("world", () => (frame.hasDefinition = true));
-    client.on("remove", ({ id }) => frame.removedIds.push(String(id)));
-    client.on("event", ({ payload }) => session.events.push(payload));
-    client.on("eventGap", () => session.gapTimes.push(performance.now()));
-    client.on("end", ({ message }) => (session.endReason = message));
-    client.on("frame", (objects) => {
-      gateway = client.activeGateway;
-      session.character = String(client.self.id);
-      const states = objects.map(({ id, tick, x, y, links, fields }) => ({ id: String(id), tick, x, y, links: links.map(String), revision: fields.revision }));
-      session.frames.push({ ...frame, time: performance.now(), gateway, tick: client.self.tick, x: client.location.x, y: client.location.y, states });
-      frame = { removedIds: [] };
-    });
-    await client.ready;
-    const { detail: vehicle } = await this.callAction("set_up", { position: this.#drawPosition() });
-    if (this.index % 2) await client.actions.mount(vehicle);
-  }
-
-  async callAction(name, values = {}) {
-    const action = { player: this.name, sequence: ++this.#sequence, name, values, sendTime: performance.now() };
-    this.record.actions.push(action);
-    const { code, detail } = await this.client.actions.call(name, values).catch(() => ({}));
-    return Object.assign(action, { code, detail, resultTime: performance.now() });
+    await this.connect(cluster);
+    if (this.client.self.parent) return; // A restore has kept it in its vehicle.
+    const { detail: vehicle } = await this.callAction("set_up", { position: this.#drawPosition(), needs_vehicle: this.index % 2 === 1 });
+    if (vehicle) await this.client.actions.mount(vehicle);
   }
 
   // Up to three activities overlap, so that a query can follow a write that has no result yet.
@@ -96,17 +54,18 @@ export class Player {
     return this.callAction("read_page", { query: this.#drawQuery() });
   }
 
-  // The record has no session of this reader.
-  async readRestoredCity(cluster) {
-    this.client = await cluster.connectClient(this.name);
+  async readEveryIndex() {
     for (const type of Object.keys(ROW_TYPES)) {
       for (const index of ["by_token", "by_score", "added"]) {
         for (let group = 0; group < GROUP_COUNT; ++group) {
           await this.callAction("read_page", { query: { type, index, group, limit: 100 } });
-          await sleep(100); // The rate limit.
         }
       }
     }
+  }
+
+  createInitialRows() {
+    return Promise.all(Array.from({ length: INITIAL_ROW_COUNT }, () => this.createRow()));
   }
 
   async createRow() {
@@ -141,7 +100,7 @@ export class Player {
   }
 
   async stallLink() {
-    const sockets = [...this.#sockets];
+    const sockets = [...this.sockets];
     const startTime = performance.now();
     for (const socket of sockets) socket.pause();
     await sleep(3000 * this.random.drawFraction() ** 2);

@@ -1,5 +1,4 @@
 // Checks each page against the writes that precede it or overlap it. docs/guides/records.md has the promises.
-import { PLAYER_COUNT } from "./world.js";
 
 // A handler's write precedes its own query.
 const mustPrecede = (first, second) => (first.player === second.player ? first.sequence <= second.sequence : first.resultTime < second.sendTime);
@@ -51,8 +50,8 @@ export function checkQueries(record, report) {
   for (const action of actions) {
     const { name, detail, player, resultTime } = action;
     if (detail?.page) checkPage(action, histories, report);
-    if (name === "list_players" && (detail.length !== PLAYER_COUNT || new Set(detail).size !== PLAYER_COUNT)) {
-      report("online_players", resultTime, `${player} got ${detail.length} entries of ${new Set(detail).size} accounts; expected ${PLAYER_COUNT}`);
+    if (name === "list_players" && (detail.length !== record.playerCount || new Set(detail).size !== record.playerCount)) {
+      report("online_players", resultTime, `${player} got ${detail.length} entries of ${new Set(detail).size} accounts; expected ${record.playerCount}`);
     }
   }
 }

@@ -115,7 +115,7 @@ class SessionChecker {
   }
 }
 
-export function checkViews(record, report) {
+function checkInstance(record, report) {
   const sortedTimelines = new Map([...collectTimelines(record, report)].map(([id, timeline]) => [id, [...timeline.values()].sort((first, second) => first.tick - second.tick)]));
   const { faults, startTime, shardCount } = record;
   const context = { report, faults, startTime, shardCount, sortedTimelines, departures: collectDepartures(record) };
@@ -127,6 +127,15 @@ export function checkViews(record, report) {
       if (frame.time < nextSampleTime || checker.isImpaired(frame.time)) continue;
       nextSampleTime = frame.time + 500;
       checker.checkFreshness(frame);
+    }
+  }
+}
+
+export function checkViews(record, report) {
+  for (const [cityIndex, { startTime, shardCount }] of record.cities.entries()) {
+    for (const isInArena of [false, true]) {
+      const sessions = record.sessions.filter((session) => session.cityIndex === cityIndex && (session.room !== undefined) === isInArena);
+      checkInstance({ ...record, startTime, shardCount, sessions }, report);
     }
   }
 }

@@ -1,7 +1,5 @@
 -- A "row" is a note, which is a record, or a cart, which drives across the district borders.
-local function define_action(name, handler)
-  nimbara.define_action(name, handler, {allows_restrained_actor = true})
-end
+local define_action = nimbara.define_action
 
 local function read_page(query)
   local entries, cursor = nimbara.query_index(query.type, query.index, {
@@ -41,19 +39,9 @@ define_action("delete_row", function(_, values)
   return {page = values.query and read_page(values.query)}
 end)
 
-define_action("list_players", function()
-  local accounts = {}
-  for index, entry in ipairs(nimbara.list_online_players{channel = "radio", limit = 100}) do accounts[index] = entry.account end
-  return accounts
+-- Deletes the imported entries with this batch and number, and returns how many there were.
+define_action("delete_entry", function(_, values)
+  local entries = nimbara.query_index("entry", "by_number", {equal = values})
+  for _, entry in ipairs(entries) do nimbara.delete_object(entry.object) end
+  return #entries
 end)
-
-define_action("set_up", function(player, values)
-  nimbara.teleport(player, values.position)
-  nimbara.set_channel_membership(player, "radio", true)
-  player.fields.secret = "SECRET:" .. player.account .. ";"
-  return nimbara.create_object("vehicle", {position = values.position})
-end)
-
-define_action("travel", function(player, values) nimbara.teleport(player, values.position) end)
-
-define_action("broadcast", function(_, values) nimbara.emit_event("broadcast", values.token, {channel = "radio"}) end)
