@@ -126,7 +126,7 @@ void WorldLoader::load_new_objects(
     std::vector<ObjectNumber> members = state_.collect_group(number);
     if (state_.objects[number].session == SessionId{} || members.front() != number) continue;
     const std::optional<ShardId> district = districts_.find_foreign_district(number);
-    if (district && entry.record().has_create_rows()) {
+    if (district && state_.shard->rules_version >= 5) {
       proto::Handoff::Group request;
       request.set_destination_shard(to_number(*district));
       districts_.seal_group({.members = std::move(members), .cause = GrantCause::dormancy}, request,
