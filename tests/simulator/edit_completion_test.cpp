@@ -7,6 +7,8 @@
 #include "game/transaction/custom_fields.h"
 #include "game/transaction/objects.h"
 #include "operations/launcher/world_division.h"
+#include "protocol/codec/conversions.h"
+#include "protocol/codec/districts.h"
 #include "tests/simulator/scripted_city.h"
 #include "tests/simulator/simulated_administrator.h"
 #include "tests/support/environment_variables.h"
@@ -316,7 +318,19 @@ class EditRun {
         if (object.id == ObjectId{} || store.get_root(object).layers == 0) continue;
         check_secrets(object.data->public_state() + object.data->controller_state(),
                       "visible object", object.id);
+        if (object.has_pose) check_margin(object, shard);
       }
+    }
+  }
+
+  // A gateway subscribes to a cell only at the shards near it.
+  void check_margin(const Object& root, ShardId shard) {
+    const proto::WorldDefinition& definition = *get_saved_state(shard).get_metadata().definition;
+    if (!definition.districts().empty() &&
+        !from_proto(definition.districts(static_cast<int>(shard)).area())
+             .contains(root.pose.position, district_margin)) {
+      report_violation(fmt::format("object {} is far from the district of its shard {}",
+                                   to_number(root.id), to_number(shard)));
     }
   }
 

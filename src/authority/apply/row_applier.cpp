@@ -1,6 +1,5 @@
 #include "authority/apply/row_applier.h"
 
-#include "authority/apply/departure_recorder.h"
 #include "authority/apply/world_installer.h"
 #include "objects/rejection.h"
 
@@ -49,20 +48,7 @@ void RowApplier::create_rows(const proto::CreateRows& record) {
     }
   }
   WorldInstaller installer(state_, result_);
-  const ObjectStore new_objects = installer.check_new_objects(std::move(objects));
-  installer.insert_new_objects(new_objects);
-  const std::size_t creation_count = result_.changes.size();
-  for (const Object& object : new_objects.get_elements()) {
-    if (object.layers == 0) continue;
-    if (const std::optional<ShardId> district =
-            state_.find_foreign_district(store_.get(object.id))) {
-      DepartureRecorder(state_, result_)
-          .seal_group({&object.id, 1}, *district, {}, /*covered_slot=*/0);
-    } else {
-      installer.grant_new_object(object);
-    }
-  }
-  result_.changes.resize(creation_count);  // A seal has listed its objects again.
+  installer.create_objects(installer.check_new_objects(std::move(objects)));
 
   metadata_.last_counter = counter;
   for (const proto::CreateRows::Row& row : record.rows()) {

@@ -5,8 +5,10 @@
 #include <algorithm>
 
 #include "authority/apply/chunk_rules.h"
+#include "authority/apply/departure_recorder.h"
 #include "authority/apply/grant_assigner.h"
 #include "authority/editor/initial_world.h"
+#include "protocol/codec/rules.h"
 
 namespace nimbara {
 namespace {
@@ -109,8 +111,7 @@ void WorldInstaller::change_definition(const proto::ChangeDefinition& change) {
   state_.indexes.install_definition(change.definition());
   metadata_.last_counter += change.new_objects_size();
   result_.has_definition_changed = true;
-  insert_new_objects(new_objects);
-  for (const Object& object : new_objects.get_elements()) grant_new_object(object);
+  create_objects(new_objects);
 }
 
 ObjectStore WorldInstaller::check_new_objects(
@@ -130,18 +131,29 @@ ObjectStore WorldInstaller::check_new_objects(
   return new_objects;
 }
 
-void WorldInstaller::insert_new_objects(const ObjectStore& new_objects) {
+void WorldInstaller::create_objects(const ObjectStore& new_objects) {
   for (const Object& object : new_objects.get_elements()) {
     state_.insert_object(object);
     result_.changes.push_back({.id = object.id});
   }
+  const std::size_t creation_count = result_.changes.size();
+  for (const Object& object : new_objects.get_elements()) {
+    // An earlier member of its group may have been sealed or granted.
+    const Object* stored = object.layers == 0 ? nullptr : get_store().find(object.id);
+    if (stored != nullptr && stored->session == genesis_session) place_group(*stored);
+  }
+  result_.changes.resize(creation_count);  // A seal has listed its objects again.
 }
 
-void WorldInstaller::grant_new_object(const Object& object) {
-  if (store_.get(object.id).session != genesis_session) return;
-  // Without a partition, the genesis session's next takeover distributes the group.
-  if (!GrantAssigner(state_, result_).grant_at_home(object))
+void WorldInstaller::place_group(const Object& member) {
+  const std::optional<ShardId> district = state_.find_foreign_district(member);
+  if (district && Rules{metadata_.rules_version}.seals_foreign_placements) {
+    DepartureRecorder(state_, result_)
+        .seal_group(store_.collect_group(member), *district, {}, /*covered_slot=*/0);
+  } else if (!GrantAssigner(state_, result_).grant_at_home(member)) {
+    // Without a partition, the genesis session's next takeover distributes the group.
     GrantAssigner(state_, result_).list_genesis_session();
+  }
 }
 
 void WorldInstaller::fill_indexes(const proto::FillIndexes& fill) {

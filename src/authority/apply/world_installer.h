@@ -16,8 +16,12 @@ class WorldInstaller : RecordApplier {
   // For objects with ids of the log, which no object has. Only the first call throws.
   [[nodiscard]] ObjectStore check_new_objects(
       google::protobuf::RepeatedPtrField<proto::Object> objects) const;
-  void insert_new_objects(const ObjectStore& new_objects);
-  void grant_new_object(const Object& object);
+  // Grants each visible group, or seals it for the district of its position. The result has one
+  // change for each object, in their order.
+  void create_objects(const ObjectStore& new_objects);
+
+ private:
+  void place_group(const Object& member);
 };
 
 }  // namespace nimbara

@@ -29,6 +29,8 @@ struct Rules {
   bool allows_input_of_lent_characters = version >= 4;
   bool streams_events_of_borrowed_receivers_to_city = version >= 4;
   bool drops_duplicate_items_on_import = version == 4;
+
+  bool seals_foreign_placements = version >= 5;
 };
 
 }  // namespace nimbara

@@ -323,7 +323,18 @@ void visit_log_creations(const proto::Record& record, const ApplyResult& result,
       visit_object(members, object);
     }
   }
-  if (!record.has_claim_key() && !record.has_change_definition()) return;
+  // The same holds for an edit's placements, whose numbers become consecutive ids.
+  ObjectStore placements;
+  for (auto change = result.changes.begin();
+       proto::Object object : record.change_definition().new_objects()) {
+    if (change == result.changes.end()) break;  // The record was rejected.
+    const std::uint64_t id_offset = to_number((change++)->id) - object.id();
+    object.set_id(object.id() + id_offset);
+    if (object.holder() != 0) object.set_holder(object.holder() + id_offset);
+    placements.put(from_proto(object));
+  }
+  for (const Object& object : placements.get_elements()) visit_object(placements, to_proto(object));
+  if (!record.has_claim_key()) return;
   for (const ApplyResult::Change& change : result.changes) {
     if (!change.before) visit_object(store, to_proto(store.get(change.id)));
   }
