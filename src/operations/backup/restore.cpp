@@ -85,6 +85,35 @@ void register_accounts(const AccessRestrictions& restrictions, history::CityStat
   }
 }
 
+// A cut may have a login without the earlier record of its slot, which is in shard 0.
+void add_missing_slots(history::CityState& state, history::Indexer& indexer) {
+  const history::CityState::Shard& directory = state.get_shard({});
+  const ShardMetadata& metadata = directory.authority.get_metadata();
+  std::map<ObjectId, std::uint64_t> tickets;
+  const auto visit_object = [&](const Object& object) {
+    const std::uint64_t ticket = object.data->input().ticket();
+    const std::uint64_t* saved_ticket = metadata.player_slots.find(object.id);
+    if (is_online_player(object) && ticket > (saved_ticket == nullptr ? 0 : *saved_ticket))
+      tickets[object.id] = ticket;
+  };
+  for (const history::CityState::Shard& shard : state.get_shards()) {
+    for (const ObjectId id : shard.authority.get_tally().get_online_players())
+      visit_object(shard.authority.get_store().get(id));
+  }
+  for (const proto::SealedGroup* group : state.list_groups_in_transit()) {
+    for (const proto::Object& object : group->objects()) visit_object(from_proto(object));
+  }
+  if (tickets.empty()) return;
+  proto::Record record;
+  record.set_world_time_us(metadata.world_time_us);
+  for (const auto& [character, ticket] : tickets) {
+    proto::PlayerSlot& slot = *record.mutable_change_player_slots()->add_granted_slots();
+    slot.set_character(to_number(character));
+    slot.set_ticket(ticket);
+  }
+  indexer.consume_entry({}, {get_successor(directory.get_index())}, record);
+}
+
 // The coordinator takes over closed sessions as soon as a simulation node attaches.
 std::string make_restored_state(const history::CityState::Shard& shard, const Authority& directory,
                                 const ShardAddresses& addresses,
@@ -171,6 +200,7 @@ void write_replicas(storage::FileSystem& file_system, const RestoreOptions& opti
                     const ClusterDirectory& directory, const Deployment& deployment,
                     const AccessRestrictions& restrictions, history::CityState& state,
                     history::Indexer& indexer, RestoreResult& result) {
+  add_missing_slots(state, indexer);
   if (options.shard_count)
     result.districts = change_shard_count(*options.shard_count, state, indexer);
   const storage::Path history_directory = history::get_history_directory(directory.get_root());

@@ -128,6 +128,43 @@ TEST_F(RestoredCutTest, StopsBeforeTheCopyOfADefinitionThatIsAfterTheTime) {
   EXPECT_THAT(count_restored_records(), ElementsAre(1, 1));
 }
 
+// The clock of shard 1 is behind that of shard 0.
+TEST_F(RestoredCutTest, StopsBeforeTheCopyOfAWorldFieldThatIsAfterTheTime) {
+  const std::string field = "name: 'jackpot' version: 7";
+  write_full_file(1);
+  proto::Record assignment = make_batch(2, {"transfer { source: 1 destination: 2 balance: 1 }"});
+  proto::Batch& batch = *assignment.mutable_session_record()->mutable_batch();
+  *batch.mutable_transactions(0)->add_world_fields() = parse_text<proto::WorldField>(field);
+  add_record(0, 6, assignment);
+  add_record(1, 4, parse_text<proto::Record>("merge_world_fields { fields { " + field + " } }"));
+  for (const int shard : {0, 1}) add_definition(shard, 8);
+  write_file(/*is_full=*/false);
+
+  for (const int time_s : {5, 7}) {
+    restore_backup(format_time(time_s));
+    for (const int shard : {0, 1})
+      EXPECT_EQ(read_restored_state(shard).world_fields().fields_size(), time_s < 6 ? 0 : 1);
+  }
+}
+
+// The cut has a login in shard 1, but not the earlier record of its slot in shard 0.
+TEST_F(RestoredCutTest, GivesASlotToEachOnlineCharacter) {
+  initial_state.mutable_definition()->mutable_player_limits()->set_max_player_count(1);
+  write_full_file(1);
+  add_record(0, 6,
+             parse_text<proto::Record>(
+                 "change_player_slots { granted_slots { character: 1 ticket: 9 } }"));
+  add_record(1, 4, make_batch(2, {"change_login { character: 1 nonce: 5 ticket: 9 }"}));
+  for (const int shard : {0, 1}) add_definition(shard, 8);
+  write_file(/*is_full=*/false);
+
+  restore_backup(format_time(5));
+
+  const proto::ShardState state = read_restored_state(0);
+  ASSERT_EQ(state.player_slots_size(), 1);
+  EXPECT_EQ(state.player_slots(0).ShortDebugString(), "character: 1 ticket: 9");
+}
+
 // Releases up to 0.3.0 could store a copy before its original.
 TEST_F(RestoredCutTest, AppliesTheCopyOfADefinitionOnlyWithItsOriginal) {
   write_full_file(1);

@@ -54,6 +54,22 @@ TEST_F(CityStateTest, ReleaseWaitsForItsImport) {
   EXPECT_TRUE(is_ready(0, message));
 }
 
+TEST_F(CityStateTest, MergeOfAWorldFieldWaitsForItsAssignment) {
+  const std::string merge =
+      "wall_time_us: 500000000000 merge_world_fields { fields { name: 'weather' version: 7 } }";
+  set_state(0, "");
+  set_state(1, "world_fields { fields { name: 'weather' version: 6 } }");
+  EXPECT_FALSE(is_ready(0, merge));
+  set_state(1, "world_fields { fields { name: 'weather' version: 7 } }");
+  EXPECT_TRUE(is_ready(0, merge));
+
+  // Only a later forced recovery can have lost the assignment.
+  set_state(1, "lineage { recoveries { first_record { wall_time_us: 1 } } }");
+  EXPECT_FALSE(is_ready(0, merge));
+  set_state(1, "lineage { recoveries { first_record { wall_time_us: 500001000000 } } }");
+  EXPECT_TRUE(is_ready(0, merge));
+}
+
 TEST_F(CityStateTest, NoRecordPassesALossOfAFencedShard) {
   set_state(0,
             "is_fenced: true surviving_index: 7 recovery_ids: 1 "

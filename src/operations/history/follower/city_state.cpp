@@ -9,6 +9,20 @@
 #include "protocol/game.pb.h"
 
 namespace nimbara::history {
+namespace {
+
+constexpr std::int64_t max_wall_clock_skew_us = to_microseconds(24h);
+
+// A forced recovery may have lost an assignment that another shard had merged at `time_us`.
+bool explains_world_field(const ShardMetadata& shard, const proto::WorldField& field,
+                          std::int64_t time_us) {
+  return !shard.world_fields.is_newer(field) ||
+         std::ranges::any_of(shard.lineage.recoveries(), [&](const auto& recovery) {
+           return recovery.first_record().wall_time_us() >= time_us - max_wall_clock_skew_us;
+         });
+}
+
+}  // namespace
 
 void CityState::Shard::install_state(LogIndex index, std::string_view bytes) {
   authority = Authority(parse_shard_state(bytes, index));
@@ -105,6 +119,13 @@ bool CityState::has_dependencies_applied(ShardId shard, const proto::Record& rec
     const proto::WorldDefinition* original = find_definition();
     return original != nullptr &&
            original->version() >= record.change_definition().definition().version();
+  }
+  if (record.has_merge_world_fields()) {
+    return std::ranges::all_of(record.merge_world_fields().fields(), [&](const auto& field) {
+      return std::ranges::any_of(shards_, [&](const Shard& source) {
+        return explains_world_field(source.authority.get_metadata(), field, record.wall_time_us());
+      });
+    });
   }
   if (record.has_observe_shard()) {
     const proto::ObserveShard& observation = record.observe_shard();

@@ -42,8 +42,8 @@ class CityState {
   [[nodiscard]] std::uint64_t get_last_action_sequence(ObjectId character) const;
 
   // Returns whether the other shards have applied what `record` of `shard` depends on: the seals of
-  // an Import, the imports of a Release, or shard 0's original of a copied definition. Applying
-  // only such records keeps a cut consistent.
+  // an Import, the imports of a Release, or the original of a copied definition or world field.
+  // Applying only such records keeps a cut consistent.
   [[nodiscard]] bool has_dependencies_applied(ShardId shard, const proto::Record& record) const;
   // Returns the shards that have imported a group or message that `source` has yet to send.
   [[nodiscard]] std::vector<ShardId> list_shards_ahead_of(ShardId source) const;
