@@ -117,6 +117,42 @@ TEST(LoginQueueTest, NewCapCountsThePlayersThatAreOnline) {
   city.wait_until("the login without a cap", [&] { return last.is_online(); });
 }
 
+TEST(LoginQueueTest, NewCapAdmitsNobodyUntilEveryDistrictHasCounted) {
+  for (const std::size_t shard_count : {1, 4}) {
+    UserCity city(1, {.limits = "", .shard_count = shard_count});
+    UserClient& first = city.log_in({"ada"});
+    for (const char* account : {"bob", "cid", "dan", "eve"}) city.log_in({account});
+    for (const SimulatedCity::Replica& source : city.replicas) {
+      for (const SimulatedCity::Replica& destination : city.replicas) {
+        if (source.shard != ShardId{} && destination.shard == ShardId{})
+          city.cluster.get_network().block_dials(*source.host, *destination.host);
+      }
+    }
+
+    city.change_limits("max_player_count: 5");
+    const UserClient& waiting = city.log_in({"fay"});
+    city.cluster.run_for(8s);
+    city.cluster.get_network().heal();
+    city.cluster.run_for(3s);
+
+    EXPECT_FALSE(waiting.is_online()) << shard_count << " shards";
+    city.log_out(first);
+    city.wait_until("the queued login", [&] { return waiting.is_online(); });
+    EXPECT_EQ(city.measure_online_peaks().player_count, 5U);
+  }
+}
+
+TEST(LoginQueueTest, NewCapWithFreeSlotsDelaysALoginOnlyBriefly) {
+  UserCity city(1, {.limits = "", .shard_count = 4});
+  city.log_in({"ada"});
+
+  city.change_limits("max_player_count: 2");
+  const UserClient& client = city.start_login({"bob"});
+  city.cluster.run_for(1500ms);
+
+  EXPECT_TRUE(client.is_online());
+}
+
 TEST(LoginQueueTest, ClientRenewsATokenThatHasExpiredInTheQueue) {
   UserCity city(1, {"max_player_count: 1"});
   UserClient& player = city.log_in({"ada"});

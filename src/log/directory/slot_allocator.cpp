@@ -32,6 +32,7 @@ void write_slot(ObjectId character, std::uint64_t ticket, proto::PlayerSlot& slo
 
 void SlotAllocator::handle_request(ConnectionId connection, const proto::AccountRequest& request,
                                    std::span<const ObjectId> characters, Instant now) {
+  follow_definition();
   const proto::AccountRequest::Admission& admission = request.admission();
   proto::FromReplica message = make_account_reply(request.account(), request.request(), characters);
   const ObjectId character = admission.character() == 0 && characters.size() == 1
@@ -124,8 +125,12 @@ void SlotAllocator::release_spent_slot(ObjectId character, std::uint64_t ticket,
 
 // A character is online without a slot if it logged in before an edit set the limits. Its new slot
 // has the ticket that it has used, so the slot of an outdated report permits no login.
-void SlotAllocator::handle_report(const proto::SlotReport& report, Instant now) {
+void SlotAllocator::handle_report(ShardId source, const proto::SlotReport& report, Instant now) {
+  follow_definition();
+  if (state_ == State::loading) early_reports_.emplace_back(source, report);
   if (state_ < State::collecting) return;
+  if (report.offline_characters().empty() && report.online_characters_size() < online_report_size)
+    uncounted_shards_.erase(source);
   for (const proto::PlayerSlot& online : report.online_characters()) {
     const ObjectId character{online.character()};
     if (slots_.try_emplace(character, Slot{online.ticket(), now}).second)
@@ -174,10 +179,7 @@ std::vector<proto::SlotQuery> SlotAllocator::take_queries(Instant now) {
 }
 
 Instant SlotAllocator::poll(Instant now) {
-  if (ShardId{authority_.get_metadata().definition->shard()} == directory_shard &&
-      (needs_slots_for_all(get_limits()) || get_limits().max_character_count() > 1)) {
-    start_loading();
-  }
+  follow_definition();
   if (state_ < State::collecting) return Instant::max();
   if (now >= collection_end_time_) state_ = State::granting;
   queue_.erase_expired_logins(now);
@@ -199,8 +201,22 @@ void SlotAllocator::describe_slots(proto::Status& status) const {
   status.set_queued_login_count(queue_.get_length());
 }
 
+bool SlotAllocator::is_full() const {
+  return get_limits().max_player_count() != 0 && slots_.size() >= get_limits().max_player_count();
+}
+
 bool SlotAllocator::has_free_slot() const {
-  return get_limits().max_player_count() == 0 || slots_.size() < get_limits().max_player_count();
+  return !is_full() && (get_limits().max_player_count() == 0 || uncounted_shards_.empty());
+}
+
+void SlotAllocator::follow_definition() {
+  const proto::WorldDefinition& definition = *authority_.get_metadata().definition;
+  if (ShardId{definition.shard()} != directory_shard) return;
+  const bool has_slots_for_all = needs_slots_for_all(get_limits());
+  if (has_slots_for_all || get_limits().max_character_count() > 1) start_loading();
+  if (std::exchange(had_slots_for_all_, has_slots_for_all) || !has_slots_for_all) return;
+  for (std::uint32_t shard = 0; shard < get_shard_count(definition); ++shard)
+    uncounted_shards_.insert(ShardId{shard});
 }
 
 SlotAllocator::SlotMap::iterator SlotAllocator::find_conflict(
@@ -229,8 +245,10 @@ void SlotAllocator::load_slots(Instant now) {
   for (const ObjectId character : saved.collect_sorted_ids())
     slots_.emplace_hint(slots_.end(), character,
                         Slot{*saved.find(character), now + absent_client_timeout});
-  state_ = has_free_slot() ? State::granting : State::collecting;
+  state_ = is_full() ? State::collecting : State::granting;
   collection_end_time_ = now + collection_duration;
+  for (const auto& [source, report] : std::exchange(early_reports_, {}))
+    handle_report(source, report, now);
 }
 
 // While logins wait, a release is saved only together with the grant that follows it. So the next

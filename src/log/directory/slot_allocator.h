@@ -13,6 +13,10 @@
 
 namespace nimbara::shard {
 
+// A shard lists its online characters in reports of this many, and ends the list with a shorter
+// one. Its offline characters are in other reports.
+inline constexpr int online_report_size = 1'024;
+
 class SlotAllocator {
  public:
   SlotAllocator(const Authority& authority, PeerTable& peers, RecordProposer& proposer)
@@ -21,7 +25,7 @@ class SlotAllocator {
   // `request` has an admission, and `characters` is the nonempty list of its account.
   void handle_request(ConnectionId connection, const proto::AccountRequest& request,
                       std::span<const ObjectId> characters, Instant now);
-  void handle_report(const proto::SlotReport& report, Instant now);
+  void handle_report(ShardId source, const proto::SlotReport& report, Instant now);
   void handle_applied(const proto::ChangePlayerSlots& change, Instant now);
   // Returns what every shard must be asked now.
   [[nodiscard]] std::vector<proto::SlotQuery> take_queries(Instant now);
@@ -46,7 +50,10 @@ class SlotAllocator {
   [[nodiscard]] const proto::PlayerLimits& get_limits() const {
     return authority_.get_metadata().definition->player_limits();
   }
+  [[nodiscard]] bool is_full() const;
   [[nodiscard]] bool has_free_slot() const;
+  // Starts a count of the online characters if an edit has made slots necessary.
+  void follow_definition();
   // Returns the oldest slot of a user that may have no further one, or the end.
   [[nodiscard]] SlotMap::iterator find_conflict(std::span<const ObjectId> characters);
   void admit_login(WaitingLogin login, const proto::AccountRequest::Admission& admission,
@@ -64,6 +71,9 @@ class SlotAllocator {
   RecordProposer& proposer_;
   State state_ = State::unused;
   Instant collection_end_time_;
+  bool had_slots_for_all_ = true;  // By the previous definition that this leader has seen.
+  std::set<ShardId> uncounted_shards_;
+  std::vector<std::pair<ShardId, proto::SlotReport>> early_reports_;  // From before load_slots.
   SlotMap slots_;                          // Including the unsaved changes.
   std::set<ObjectId> changed_characters_;  // Since the last proposal.
   LoginQueue queue_;

@@ -6,7 +6,6 @@
 namespace nimbara::shard {
 namespace {
 
-constexpr int max_slice_size = 1'024;
 constexpr Duration slice_interval = 100ms;
 constexpr Duration pass_interval = 2s;
 
@@ -65,14 +64,13 @@ Instant SlotReporter::poll(Instant now) {
     }
   }
   const bool reports_all = needs_slots_for_all(definition.player_limits());
-  if (reports_all && now >= report_time_) report_online_characters(now);
-  if (report_.online_characters_size() + report_.offline_characters_size() > 0) {
-    proto::ShardMessage message;
-    *message.mutable_slot_report() = std::exchange(report_, {});
-    ShardId{definition.shard()} == directory_shard
-        ? allocator_.handle_report(message.slot_report(), now)
-        : links_.send(directory_shard, std::move(message));
+  if (!reports_all) {
+    unreported_characters_.clear();
+    report_time_ = {};
+  } else if (now >= report_time_) {
+    report_online_characters(now);
   }
+  if (!report_.offline_characters().empty()) send_report(std::exchange(report_, {}), now);
   if (!queries.empty()) return now;  // The next poll flushes the revocations.
   return reports_all ? report_time_ : Instant::max();
 }
@@ -81,12 +79,24 @@ void SlotReporter::report_online_characters(Instant now) {
   const HashSet<ObjectId>& online_ids = authority_.get_live_objects().get_online_players();
   if (unreported_characters_.empty())
     unreported_characters_.assign(online_ids.begin(), online_ids.end());
-  for (int count = 0; count < max_slice_size && !unreported_characters_.empty(); ++count) {
+  proto::SlotReport report;
+  while (report.online_characters_size() < online_report_size && !unreported_characters_.empty()) {
     if (const ObjectId id = unreported_characters_.back(); online_ids.contains(id))
-      write_character(authority_.get_store().get(id), *report_.add_online_characters());
+      write_character(authority_.get_store().get(id), *report.add_online_characters());
     unreported_characters_.pop_back();
   }
+  const bool is_full = report.online_characters_size() == online_report_size;
+  send_report(std::move(report), now);
+  if (is_full && unreported_characters_.empty()) send_report({}, now);
   report_time_ = now + (unreported_characters_.empty() ? pass_interval : slice_interval);
+}
+
+void SlotReporter::send_report(proto::SlotReport report, Instant now) {
+  if (ShardId{authority_.get_metadata().definition->shard()} == directory_shard)
+    return allocator_.handle_report(directory_shard, report, now);
+  proto::ShardMessage message;
+  *message.mutable_slot_report() = std::move(report);
+  links_.send(directory_shard, std::move(message));
 }
 
 }  // namespace nimbara::shard

@@ -23,12 +23,13 @@ class SlotReporter {
 
  private:
   void report_online_characters(Instant now);
+  void send_report(proto::SlotReport report, Instant now);
 
   const Authority& authority_;
   ShardLinks& links_;
   InputRouter& router_;
   SlotAllocator& allocator_;
-  proto::SlotReport report_;
+  proto::SlotReport report_;  // It has only offline characters.
   // The remainder of the current pass over the online ones.
   std::vector<ObjectId> unreported_characters_;
   Instant report_time_;

@@ -139,7 +139,8 @@ void DistrictService::handle_shard_request(ConnectionId connection, proto::Shard
   } else if (request.has_slot_query()) {
     slot_reporter_.handle_query(request.slot_query());
   } else if (request.has_slot_report()) {
-    slots_.handle_report(request.slot_report(), environment_.get_time());
+    slots_.handle_report(ShardId{request.source_shard()}, request.slot_report(),
+                         environment_.get_time());
   } else if (request.has_target_query()) {
     targets_.handle_query(std::move(*request.mutable_target_query()));
   } else if (request.has_target_resolution()) {
