@@ -135,6 +135,8 @@ class SimulatedHost final : public Environment, public BusyReporter, public Stag
   Duration retransmission_timeout = 200ms;
   // The rate of each connection to this host; 0 is unlimited.
   double downlink_bytes_per_second = 0;
+  // The unread bytes of each connection from this host that get_queued_byte_count excludes.
+  std::size_t socket_buffer_byte_count = 256 << 10;
   // Below 1, the process is stopped for the remaining time, in random bursts of a 40 ms mean
   // period.
   double cpu_share = 1;

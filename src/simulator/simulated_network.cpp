@@ -11,7 +11,6 @@ constexpr std::string_view websocket_scheme = "ws://";
 constexpr Duration dial_timeout = 2s;
 constexpr Duration connection_timeout = 15s;
 constexpr DurationRange retransmission_delay{50ms, 200ms};
-constexpr std::size_t socket_buffer_byte_count = 256 << 10;
 
 bool is_acceptor(ConnectionId connection) {
   return static_cast<std::uint64_t>(connection) % 2 == 1;
@@ -107,8 +106,8 @@ void SimulatedNetwork::adopt_connection(ConnectionId connection, SimulatedHost& 
 std::size_t SimulatedNetwork::get_queued_byte_count(ConnectionId connection) const {
   const auto entry = endpoints_.find(connection);
   if (entry == endpoints_.end()) return 0;
-  return std::max(entry->second.unread_byte_count, socket_buffer_byte_count) -
-         socket_buffer_byte_count;
+  const std::size_t buffer_byte_count = entry->second.host->socket_buffer_byte_count;
+  return std::max(entry->second.unread_byte_count, buffer_byte_count) - buffer_byte_count;
 }
 
 std::size_t SimulatedNetwork::get_partial_byte_count(ConnectionId connection) const {

@@ -1,11 +1,8 @@
 // A server that gets too little CPU time for its work gives its role to a peer that gets enough.
-#include <spdlog/sinks/ostream_sink.h>
-#include <spdlog/spdlog.h>
-
 #include <cmath>
-#include <sstream>
 
 #include "tests/simulator/scripted_city.h"
+#include "tests/support/log_capture.h"
 
 namespace nimbara {
 namespace {
@@ -125,26 +122,6 @@ INSTANTIATE_TEST_SUITE_P(, StarvationTest,
                                          Starvation{"one_percent", 0.01, 2'500ms},
                                          Starvation{"forty_percent", 0.4, 1'500ms}),
                          testing::PrintToStringParamName());
-
-// Replaces the default logger during its lifetime.
-class LogCapture {
- public:
-  LogCapture() {
-    spdlog::set_default_logger(std::make_shared<spdlog::logger>(
-        "capture", std::make_shared<spdlog::sinks::ostream_sink_mt>(stream_)));
-  }
-  LogCapture(const LogCapture&) = delete;
-  LogCapture& operator=(const LogCapture&) = delete;
-  ~LogCapture() { spdlog::set_default_logger(previous_logger_); }
-
-  [[nodiscard]] bool contains_text(const std::string& text) const {
-    return stream_.view().find(text) != std::string_view::npos;
-  }
-
- private:
-  std::ostringstream stream_;
-  std::shared_ptr<spdlog::logger> previous_logger_ = spdlog::default_logger();
-};
 
 class CommonStarvationTest : public StarvationTest {};
 

@@ -401,8 +401,9 @@ void Feed::send_replays() {
     }
   }
   for (const auto& [index, subscriber] : replays) {
-    if (subscriber->replay_index) continue;
-    send_update(*subscriber, make_header());
+    if (!subscriber->replay_index) send_update(*subscriber, make_header());
+    // If every replay overflowed, no request would ever be answered. A reset answers them all.
+    if (!subscriber->waiting_requests.empty()) subscriber->replay_index.reset();
     answer_requests(*subscriber);
   }
 }
