@@ -130,6 +130,7 @@ void set_frozen(Transaction& transaction, bool is_frozen) {
 
 void send_goods(Transaction& transaction, Staff staff) {
   const Command::Restore& restore = staff.command().restore();
+  if (restore.item() == 0) collect_returned_cash(transaction, restore.contents());
   require_cash(transaction, transaction.get_actor_id(), restore.amount());
   std::vector<ObjectId> items;
   if (restore.item() != 0) items.push_back(isolate_returned_goods(transaction, restore));

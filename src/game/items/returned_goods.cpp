@@ -115,6 +115,19 @@ void validate_contents(const Restore::Contents& contents) {
           proto::RESULT_MALFORMED);
 }
 
+void collect_returned_cash(Transaction& transaction, const Restore::Contents& holders) {
+  const ObjectId root = transaction.get_actor_id();
+  std::uint64_t id = 0;
+  for (int index = 0; index < holders.id_deltas_size(); ++index) {
+    id += holders.id_deltas(index);
+    require(ObjectId{id} != root && is_inside(transaction.get_store(), ObjectId{id}, root),
+            proto::RESULT_ITEM_NOT_HELD);
+    require(transaction.get_object(ObjectId{id}).data->balance() >= holders.balances(index),
+            proto::RESULT_INSUFFICIENT_FUNDS);
+    transaction.transfer_cash(ObjectId{id}, root, holders.balances(index));
+  }
+}
+
 ObjectId isolate_returned_goods(Transaction& transaction, const Restore& restore) {
   const ObjectStore& store = transaction.get_store();
   const ObjectId id{restore.item()};

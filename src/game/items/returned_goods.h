@@ -9,6 +9,10 @@ namespace nimbara::game {
 
 void validate_contents(const proto::StaffCommand::Restore::Contents& contents);
 
+// Moves the listed cash of the actor's items to the actor, for a return without an item.
+void collect_returned_cash(Transaction& transaction,
+                           const proto::StaffCommand::Restore::Contents& holders);
+
 // Returns an item with exactly the goods of `restore`. The actor may hold it indirectly.
 [[nodiscard]] ObjectId isolate_returned_goods(Transaction& transaction,
                                               const proto::StaffCommand::Restore& restore);

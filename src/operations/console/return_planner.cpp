@@ -68,7 +68,7 @@ ReturnSource get_named_source(const ReturnRequest& request) {
     refuse_return("{}",
                   request.amount ? "an amount needs `from`" : "transfer, item or from is required");
   }
-  return {.root = request.from->object, .count = request.from->object.data().balance()};
+  return make_cash_source(*request.from);
 }
 
 // Returns the named units or cash, if a confirmed preview of them is still current.
@@ -78,7 +78,7 @@ ReturnSource select_named_goods(Database& database, const ReturnRequest& request
     if (!request.from) refuse_return("as_of_sequence needs `from`, the holder in the preview");
     require_unchanged_source(database, source, request);
   }
-  if (request.from && request.from->object.id() != source.root.id()) {
+  if (request.from && request.from->object.id() != source.get_holder().id()) {
     refuse_return("the return can take {}; `from` names another holder", describe_source(source));
   }
   if (!source.item && !request.amount) refuse_return("item or amount is required");

@@ -63,9 +63,13 @@ std::vector<PreviewSource> list_sources(const ReturnInputs& inputs, const Return
     }
   };
   if (const auto receiver = inputs.find_object(transfer.destination_root.id)) {
-    add_source({.root = receiver->object, .count = receiver->object.data().balance()},
-               transfer.item.id == ObjectId{} ? transfer.balance : 0);
+    const bool is_cash = transfer.item.id == ObjectId{};
+    add_source(make_cash_source(*receiver), is_cash ? transfer.balance : 0);
     for (const proto::Object& item : receiver->contents) {
+      if (is_cash) {
+        add_source({.root = receiver->object, .count = item.data().balance(), .cash_holder = item},
+                   ObjectId{item.id()} == transfer.destination.id ? transfer.balance : 0);
+      }
       if (history::find_loss(preview.losses, get_item_goods(item))) {
         traced_counts.try_emplace(ObjectId{item.id()});
       }
@@ -106,7 +110,7 @@ bool are_goods_untouched(Database& database, const ReturnPreview& preview) {
   const ReturnSource& source = preview.sources.front().goods;
   if (ObjectId{source.root.id()} != transfer.destination_root.id) return false;
   if (transfer.item.id == ObjectId{}) {
-    return source.count == transfer.balance &&
+    return !source.cash_holder && source.count == transfer.balance &&
            transfer.destination.id == transfer.destination_root.id;
   }
   std::vector<ObjectId> items;
@@ -275,7 +279,7 @@ void to_json(nlohmann::json& json, const Arrival& arrival) {
 }
 
 void to_json(nlohmann::json& json, const PreviewSource& source) {
-  json = {{"from", summarize_object(source.goods.root)},
+  json = {{"from", summarize_object(source.goods.get_holder())},
           {source.goods.item ? "quantity" : "amount", source.goods.count},
           {"description", describe_source(source.goods)},
           {"traced_count", source.traced_count},

@@ -72,6 +72,12 @@ ReturnSource make_item_source(const history::ObjectState& item) {
   return {item.holders.back(), item.object, item.contents, count_units(item.object)};
 }
 
+ReturnSource make_cash_source(const history::ObjectState& holder) {
+  const std::int64_t balance = holder.object.data().balance();
+  if (holder.holders.empty()) return {.root = holder.object, .count = balance};
+  return {.root = holder.holders.back(), .count = balance, .cash_holder = holder.object};
+}
+
 void select_present_goods(ReturnSource& source) {
   if (!source.item) return;
   ReturnSource::MovedGoods& moved_goods = source.moved_goods.emplace();
@@ -88,8 +94,9 @@ void select_present_goods(ReturnSource& source) {
 }
 
 std::string describe_source(const ReturnSource& source) {
-  return fmt::format("{} from {}",
+  return fmt::format("{}{} from {}",
                      source.item ? describe_item(source) : fmt::format("{} cash", source.count),
+                     source.cash_holder ? " in " + get_object_name(*source.cash_holder) : "",
                      get_object_name(source.root));
 }
 
@@ -108,6 +115,11 @@ std::string join_goods(std::vector<std::string> goods) {
 }
 
 void set_restored_goods(const ReturnSource& source, proto::StaffCommand::Restore& restore) {
+  if (source.cash_holder) {
+    restore.mutable_contents()->add_id_deltas(source.cash_holder->id());
+    restore.mutable_contents()->add_quantities(count_units(*source.cash_holder));
+    restore.mutable_contents()->add_balances(source.count);
+  }
   if (!source.item) return restore.set_amount(source.count);
   restore.set_item(source.item->id());
   restore.set_quantity(source.count);

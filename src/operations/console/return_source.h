@@ -17,6 +17,12 @@ struct ReturnSource {
   std::int64_t count = 0;               // Units or cash.
   // What moves of the item and its contents; the rest stays with `root`. If absent, all moves.
   std::optional<MovedGoods> moved_goods;
+  std::optional<proto::Object> cash_holder;  // The item of `root` that has the cash, if any.
+
+  // Returns the object that a request names as `from`.
+  [[nodiscard]] const proto::Object& get_holder() const {
+    return cash_holder ? *cash_holder : root;
+  }
 };
 
 [[nodiscard]] history::ItemGoods get_item_goods(const proto::Object& item);
@@ -24,6 +30,8 @@ struct ReturnSource {
 
 // Returns all units of the item. Throws std::invalid_argument if it is a root.
 [[nodiscard]] ReturnSource make_item_source(const history::ObjectState& item);
+// Returns all cash of `holder`, a root or an item.
+[[nodiscard]] ReturnSource make_cash_source(const history::ObjectState& holder);
 // Sets source.moved_goods to what source.count units of its item contain now, so that the command
 // moves nothing that is added later.
 void select_present_goods(ReturnSource& source);
