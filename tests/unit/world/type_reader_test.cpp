@@ -48,5 +48,42 @@ TEST(IndexReaderTest, ReportsErrors) {
               throws("an item has no index"));
 }
 
+TEST(PersonalFieldTest, ReadsTheSubject) {
+  const auto read_subject = [](const std::string& text, const std::string& kind) {
+    const World world = parse_type(text, kind);
+    const auto& fields =
+        std::ranges::find(world.content.types(), "record", &proto::TypeDefinition::name)->fields();
+    const auto title = std::ranges::find(fields, "title", &proto::FieldDefinition::name);
+    return title->has_personal_to() ? std::optional(title->personal_to()) : std::nullopt;
+  };
+  EXPECT_EQ(read_subject("", "record"), std::nullopt);
+  EXPECT_EQ(read_subject("fields.title.is_personal = false", "item"), std::nullopt);
+  EXPECT_EQ(read_subject("fields.title.is_personal = true", "item"), "");
+  EXPECT_EQ(
+      read_subject("fields.title.personal_to = 'user'\nfields.user.type = 'object'", "record"),
+      "user");
+}
+
+TEST(PersonalFieldTest, ReportsAMissingSubject) {
+  for (const auto& [text, cause] : std::map<std::string, std::string>{
+           {"is_personal = true", "expected the name of the object field"},
+           {"personal_to = ''", "expected the name of the object field"},
+           {"personal_to = 7", "personal_to"},
+           {"personal_to = 'user'", R"(personal_to of title is "user"; expected a field of type)"},
+           {"personal_to = 'price'", R"(is "price"; expected a field of type "object")"}}) {
+    const std::string line = "fields.title." + text;
+    EXPECT_THAT([&] { parse_type(line); }, testing::ThrowsMessage<InvalidWorld>(testing::AllOf(
+                                               HasSubstr("x.toml:"), HasSubstr(cause))));
+  }
+}
+
+TEST(PersonalFieldTest, SubjectMayBeDeclaredInAnotherFile) {
+  SourceFiles files = get_starter_files();
+  files["world/a.toml"] =
+      "[types.character.fields]\nnote = { type = 'text', personal_to = 'partner' }";
+  files["world/b.toml"] = "[types.character.fields]\npartner = { type = 'object' }";
+  EXPECT_NO_THROW(parse_world(files));
+}
+
 }  // namespace
 }  // namespace nimbara::world
