@@ -56,6 +56,7 @@ void require_unchanged_source(Database& database, const ReturnSource& source,
   } else if (!preview.warnings.empty()) {
     objects.push_back(ObjectId{source.root.id()});
   }
+  if (source.cash_holder) objects.push_back(ObjectId{source.cash_holder->id()});
   if (const auto later = history::find_later_transfer(database, objects, *request.as_of_sequence)) {
     refuse_outdated_preview(*later);
   }

@@ -286,6 +286,7 @@ void to_json(nlohmann::json& json, const PreviewSource& source) {
           {"missing_goods", source.missing_goods},
           {"arrivals", source.arrivals},
           {"stash_totals", source.stash_totals}};
+  if (source.goods.cash_holder) json["root"] = summarize_object(source.goods.root);
   if (!source.goods.item) return;
   json["item"] = summarize_object(*source.goods.item);
   json["has_contents"] = !source.goods.contents.empty() || source.goods.item->data().balance() > 0;

@@ -70,7 +70,8 @@ class ReturnRun {
  private:
   struct Choice {
     ReturnRequest request;
-    ObjectId holder{};
+    ObjectId holder{};  // A root.
+    ObjectId from{};    // That root, or its item with the cash.
     ObjectId item{};
     GoodsCounts goods;
   };
@@ -118,7 +119,8 @@ class ReturnRun {
       source = json(preview_return(city_.make_inputs(), choice.request))["sources"][0];
     }
     choice.request.as_of_sequence = preview["as_of_sequence"].get<std::uint64_t>();
-    choice.holder = ObjectId{std::stoull(source["from"].value("id", ""))};
+    choice.from = ObjectId{std::stoull(source["from"].value("id", ""))};
+    choice.holder = ObjectId{std::stoull(source.value("root", source["from"]).value("id", ""))};
     choice.goods = parse_description(source["description"]);
     if (choice.goods.contains("more")) return;  // The description is abbreviated.
     const bool is_item = source.contains("item");
@@ -141,7 +143,8 @@ class ReturnRun {
     Choice choice = std::move(choices_.back());
     choices_.pop_back();
     if (choice.request.as_of_sequence) {
-      choice.request.from = city_.find_object(choice.holder);
+      choice.request.from = city_.find_object(choice.from);
+      if (!choice.request.from) return;
       if (choice.item != ObjectId{}) choice.request.item = city_.find_object(choice.item);
       if (choice.item != ObjectId{} && !choice.request.item) return;
     }

@@ -148,7 +148,7 @@ for (let round = 0; round < ROUND_COUNT;) {
   const { as_of_sequence, sources } = await cluster.requireApi(`trace?account=${account}&transfer=${transfer.sequence}`);
   const source = drawElement(sources.slice(0, 2).filter(({ description }) => !description.includes(" more")));
   if (!source) continue;
-  const { from, item, quantity, amount, description } = source;
+  const { from, root = from, item, quantity, amount, description } = source;
   if (source.has_contents && round % 4 === 1) await players[0].actions.call("burn_cash", { root: BigInt(from.id), item: BigInt(item.id) });
   else await changeGoods(drawInteger(3));
   const expectedCounts = await expectEqualTotals();
@@ -161,7 +161,7 @@ for (let round = 0; round < ROUND_COUNT;) {
     ++successCount;
     const goods = parseGoods(description);
     addGoods(expectedCounts[roots.indexOf(recipient)], goods);
-    addGoods(expectedCounts[roots.indexOf(BigInt(from.id))], goods, -1);
+    addGoods(expectedCounts[roots.indexOf(BigInt(root.id))], goods, -1);
     returnedGoods.set(transfer.sequence, addGoods(goods, returnedGoods.get(transfer.sequence) ?? makeGoods()));
     for (const [name, limit] of Object.entries(getEntryGoods(transfer))) expectAtMost(`the returned ${name}`, goods[name], limit);
   }
