@@ -9,15 +9,23 @@
 
 namespace {
 
-// Returns the created or the logged-in character, or 0 after a failure.
+// Returns the created character, or the logged-in one once its action has changed a world field.
+// Returns 0 after a failure.
 std::uint64_t run_client(const nimbara_options& options) {
   const std::unique_ptr<nimbara_client, void (*)(nimbara_client*)> client(
       nimbara_create_client_with_options(&options), nimbara_destroy_client);
+  int world_field_event_count = 0;
   while (const nimbara_update* update = nimbara_poll(client.get())) {
     for (const nimbara_event& event : std::span(update->events, update->event_count)) {
       if (event.type == NIMBARA_EVENT_QUEUE)
         std::cout << "position " << event.code << " of " << event.sequence << '\n' << std::flush;
-      if (event.type == NIMBARA_EVENT_LOGGED_IN) return update->player.character;
+      if (event.type == NIMBARA_EVENT_LOGGED_IN &&
+          nimbara_send_action(client.get(), R"({"script": {"name": "start_rain"}})") == 0)
+        return 0;
+      if (event.type == NIMBARA_EVENT_WORLD_FIELDS) {
+        std::cout << event.text << '\n';
+        if (++world_field_event_count == 2) return update->player.character;
+      }
       if (event.type != NIMBARA_EVENT_CHARACTERS && event.type != NIMBARA_EVENT_SESSION_ENDED)
         continue;
       std::cout << event.text << '\n';

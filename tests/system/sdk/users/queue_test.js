@@ -8,7 +8,12 @@ import { waitUntil } from "../../../audit/support.js";
 import { Cluster, requireCommand } from "../../reproductions/harness/cluster.js";
 
 const SLOT_COUNT = 10;
-const cluster = await Cluster.start({ gatewayCount: 2, tables: `[players]\nmax_player_count = ${SLOT_COUNT}` });
+const cluster = await Cluster.start({ gatewayCount: 2, tables: `
+[players]
+max_player_count = ${SLOT_COUNT}
+[world_fields]
+weather = { type = "text", default = "clear" }`, script: `
+nimbara.define_action("start_rain", function() nimbara.set_world_field("weather", "rain") end)` });
 const logins = [];
 const listOnline = () => logins.filter(({ client }) => client.isLoggedIn);
 const createToken = (account, claims = {}) =>
@@ -38,7 +43,7 @@ try {
     }
   });
 
-  await test("the C client creates a character and waits in the queue", async () => {
+  await test("the C client creates a character, waits in the queue, and follows a world field", async () => {
     const child = spawn(process.argv[2], [cluster.gateways[1], await createToken("engine")], { timeout: 60_000 });
     const exit = once(child, "close");
     let output = "";
@@ -49,6 +54,8 @@ try {
 
     assert.deepEqual(await exit, [0, null]);
     assert.equal(JSON.parse(output.split("\n")[0]).characters[0].public_state.name, "Kim");
+    const worldFields = output.trimEnd().split("\n").slice(-2).map((line) => JSON.parse(line).fields);
+    assert.deepEqual(worldFields, ["clear", "rain"].map((text) => [{ name: "weather", value: { text } }]));
   });
 
   await test("getToken replaces a rejected token once, and its failure ends the login", async () => {
