@@ -97,7 +97,7 @@ void add_missing_slots(history::CityState& state, history::Indexer& indexer) {
       tickets[object.id] = ticket;
   };
   for (const history::CityState::Shard& shard : state.get_shards()) {
-    for (const ObjectId id : shard.authority.get_tally().get_online_players())
+    for (const ObjectId id : shard.authority.get_live_objects().get_online_players())
       visit_object(shard.authority.get_store().get(id));
   }
   for (const proto::SealedGroup* group : state.list_groups_in_transit()) {
