@@ -28,6 +28,15 @@ add_test(NAME SdkTest.CorrectsAndInterpolates
 set_tests_properties(SdkTest.CorrectsAndInterpolates PROPERTIES LABELS sdk TIMEOUT 900 PROCESSORS 2
                      ENVIRONMENT NIMBARA_EXECUTABLE=$<TARGET_FILE:nimbara>)
 
+add_executable(c_combat_client motion/c_combat_client.cpp)
+target_link_libraries(c_combat_client PRIVATE nimbara_c)
+target_include_directories(c_combat_client PRIVATE ${CMAKE_SOURCE_DIR})
+add_dependencies(sdk_tests c_combat_client)
+add_test(NAME SdkTest.JumpsAndShoots
+         COMMAND node ${CMAKE_CURRENT_SOURCE_DIR}/motion/c_combat_test.js $<TARGET_FILE:c_combat_client>)
+set_tests_properties(SdkTest.JumpsAndShoots PROPERTIES LABELS sdk TIMEOUT 900 PROCESSORS 2
+                     ENVIRONMENT NIMBARA_EXECUTABLE=$<TARGET_FILE:nimbara>)
+
 add_executable(c_character_client users/c_character_client.cpp)
 target_link_libraries(c_character_client PRIVATE nimbara_c)
 target_include_directories(c_character_client PRIVATE ${CMAKE_SOURCE_DIR})
