@@ -137,7 +137,9 @@ void LevelLoader::start_next_job() {
 void LevelLoader::install_geometry() {
   unused_assets_.geometries.merge(std::exchange(assets_.geometries, {}));
   levels_.clear();
+  model_hashes_.clear();
   for (const proto::Level& level : requested_levels_) {
+    model_hashes_[InstanceId{level.instance()}] = level.model().hash();
     const std::string key = make_geometry_key(level);
     assets_.geometries.insert(unused_assets_.geometries.extract(key));
     levels_[InstanceId{level.instance()}] = assets_.geometries.at(key);

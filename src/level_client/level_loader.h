@@ -23,9 +23,13 @@ class LevelLoader {
   // The latest geometry that was loaded whole. Before the first, each requested instance has a
   // level without members.
   [[nodiscard]] const level::LevelSet& get_levels() const { return levels_; }
+  // The hashes of the models that those levels have, on a gateway.
+  [[nodiscard]] const std::map<InstanceId, std::string>& get_model_hashes() const {
+    return model_hashes_;
+  }
   // Those of the latest request, without contents until they are loaded.
   [[nodiscard]] LevelCatalog::Files list_model_files() const { return assets_.models; }
-  // Returns whether a poll has changed either result since the last call.
+  // Returns whether a poll has changed any of these results since the last call.
   [[nodiscard]] bool take_change() { return std::exchange(has_changed_, false); }
 
   [[nodiscard]] ChunkFetcher& get_fetcher() { return fetcher_; }
@@ -54,6 +58,7 @@ class LevelLoader {
   DecodedAssets assets_;
   DecodedAssets unused_assets_;  // Until the next poll.
   level::LevelSet levels_;
+  std::map<InstanceId, std::string> model_hashes_;
   bool has_installed_geometry_ = false;
   bool has_changed_ = false;
 };

@@ -24,6 +24,7 @@ namespace {
 
 constexpr Duration poll_interval = 25ms;
 constexpr Duration timeout = 60s;
+constexpr int walled_level_number = 3;  // It has a wall east of the safe.
 
 constexpr const char* world_text = R"(
   bounds_m = [0, 0, 256, 256]
@@ -68,6 +69,11 @@ std::string make_level_file(int level_number) {
       {{"City", {}, demo_triangles}, {"Copy-nocol", {}, demo_triangles}}};
   level::append_box_triangles({{}, make_raised_pose(4, 4, level_number).position},
                               meshes[0].triangles);
+  if (level_number == walled_level_number) {
+    level::append_box_triangles(
+        {make_raised_pose(190.4, 49, 3.5).position, make_raised_pose(190.5, 51, 6).position},
+        meshes[0].triangles);
+  }
   return level::write_glb(meshes);
 }
 
@@ -444,6 +450,23 @@ TEST(LevelLoadTest, GatewayShowsNothingThroughAFloorWhileItLoads) {
   run.teleport_player(0, 191, 50, 3.5);
   run.run_for(8s);
   EXPECT_TRUE(run.can_inspect_safe());
+}
+
+TEST(LevelLoadTest, GatewayDecidesNoInspectionByAReplacedLevel) {
+  LevelCity run(1, /*shard_count=*/1);
+  run.apply_level(1);
+  run.teleport_player(0, 191, 50, 3.5);
+  const Inspection& inspection = run.city.players[0].get_process().get_client().get_inspection();
+  for (SimulatedHost* gateway : run.city.gateways) gateway->background_delay = {5s, 5s};
+  run.apply_level(walled_level_number);
+  EXPECT_FALSE(run.can_inspect_safe());
+  run.run_for(30s);
+  EXPECT_FALSE(inspection.is_accessible);
+
+  // The former level's wall does not end an inspection either.
+  run.apply_level(1);
+  EXPECT_FALSE(run.can_inspect_safe());
+  run.wait_until("the inspection", [&] { return inspection.is_accessible; });
 }
 
 TEST(LevelLoadTest, LevelOutlastsTheReplacementOfEveryDisk) {

@@ -110,9 +110,9 @@ void FramePublisher::prepare_round(const Object* character) {
   if (private_view_.resolve_inspected_holder(
           subscription_, context_.feeds.links, round_character_->pose.position,
           context_.definition.get_message().interaction_radius_m())) {
-    private_view_.follow_inspection(*round_character_,
-                                    context_.definition.get_message().interaction_radius_m(),
-                                    context_.definition.get_terrain());
+    private_view_.follow_inspection(
+        *round_character_, context_.definition.get_message().interaction_radius_m(),
+        context_.definition.find_terrain(round_character_->pose.instance));
   }
   if (subscription_.is_refused()) return;
   const MemberWait wait = find_member_wait(context_.feeds.world, context_.feeds.links, *viewpoint_);

@@ -7,18 +7,24 @@
 
 namespace nimbara::gateway {
 
+struct GatewayLevels {
+  level::LevelSet geometries;
+  std::map<InstanceId, std::string> model_hashes;  // Of the levels that `geometries` belong to.
+};
+
 // The references that it returns stay valid across installations.
 class InstalledDefinition {
  public:
   // Returns whether the clients' part of `full_definition` differs from the installed one.
   [[nodiscard]] bool install_definition(const proto::WorldDefinition& full_definition);
-  void set_levels(level::LevelSet levels) { terrain_.set_levels(levels_ = std::move(levels)); }
-  [[nodiscard]] const level::LevelSet& get_levels() const { return levels_; }
+  void set_levels(GatewayLevels levels);
+  [[nodiscard]] const GatewayLevels& get_levels() const { return levels_; }
+  // Returns null until the loaded level of `instance` is the one of the installed definition.
+  [[nodiscard]] const game::Terrain* find_terrain(InstanceId instance) const;
 
   [[nodiscard]] bool is_installed() const { return change_count_ > 0; }
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
   [[nodiscard]] const proto::WorldDefinition& get_message() const { return message_; }
-  [[nodiscard]] const game::Terrain& get_terrain() const { return terrain_; }
   [[nodiscard]] const ViewPolicy& get_policy() const { return policy_; }
   [[nodiscard]] bool is_allowlist_required() const { return is_allowlist_required_; }
   [[nodiscard]] ClientWorldFields& get_world_fields() { return world_fields_; }
@@ -28,7 +34,7 @@ class InstalledDefinition {
   std::uint64_t change_count_ = 0;
   ClientWorldFields world_fields_;
   proto::WorldDefinition message_;
-  level::LevelSet levels_;
+  GatewayLevels levels_;
   game::Terrain terrain_{proto::WorldDefinition{}};
   ViewPolicy policy_;
   bool is_allowlist_required_ = false;

@@ -30,7 +30,7 @@ Instant LevelMirror::poll() {
 }
 
 void LevelMirror::publish_levels() {
-  definition_.set_levels(loader_.get_levels());
+  definition_.set_levels({loader_.get_levels(), loader_.get_model_hashes()});
   catalog_.replace_files(loader_.list_model_files());
 }
 

@@ -7,6 +7,7 @@
 #include "core/mailbox.h"
 #include "core/stage.h"
 #include "gateway/balancing/thread_planner.h"
+#include "gateway/connection/installed_definition.h"
 #include "gateway/connection/player_connection.h"
 
 namespace nimbara::gateway {
@@ -30,7 +31,7 @@ struct ThreadReport {
   LoadReport load;
   // Only the main thread receives these two from the log.
   std::string directory;  // The directory of GatewayAdvisor.
-  level::LevelSet levels;
+  GatewayLevels levels;
 };
 
 struct ThreadPlan;
@@ -58,7 +59,7 @@ struct ThreadPlan {
   ThreadAreas areas;
   LoadReport load;  // The load of all threads but the main one.
   std::string directory;
-  level::LevelSet levels;
+  GatewayLevels levels;
 };
 
 }  // namespace nimbara::gateway

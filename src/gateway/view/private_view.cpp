@@ -163,12 +163,14 @@ bool PrivateView::resolve_inspected_holder(const ViewSubscription& view, ShardLi
 }
 
 void PrivateView::follow_inspection(const Object& character, double interaction_radius_m,
-                                    const game::Terrain& terrain) {
+                                    const game::Terrain* terrain) {
   if (!inspection_ || !inspection_->is_accessible) return;
   const Object* holder = world_.get_store().find(inspection_->holder);
+  inspection_->awaits_level = terrain == nullptr;
   inspection_->is_accessible =
       holder != nullptr && is_accessible(*holder, character, interaction_radius_m) &&
-      !world_.get_doors().is_line_obstructed(terrain, character.pose, holder->pose.position);
+      (terrain == nullptr ||
+       !world_.get_doors().is_line_obstructed(*terrain, character.pose, holder->pose.position));
   if (!inspection_->is_accessible) {
     inspection_topic_.replace_topics({});
   } else {
@@ -242,7 +244,8 @@ void PrivateView::write_inspection(const Object& character, bool is_throttled,
 std::optional<proto::ItemChanges> PrivateView::take_inspection_changes(bool has_inventory_changed,
                                                                        bool is_throttled) {
   const Object* holder = world_.get_store().find(inspection_->holder);
-  if (!inspection_topic_.is_ready() || holder == nullptr || !world_.has_private_state(*holder)) {
+  if (inspection_->awaits_level || !inspection_topic_.is_ready() || holder == nullptr ||
+      !world_.has_private_state(*holder)) {
     // The inventory does not wait for the holder's shard, which may be down.
     if (!inspection_->is_answered || !has_inventory_changed) return std::nullopt;
     inspection_->is_outdated = true;

@@ -63,9 +63,9 @@ class PrivateView {
   [[nodiscard]] bool resolve_inspected_holder(const ViewSubscription& view, ShardLinks& links,
                                               Vector3 position, double interaction_radius_m);
   // Subscribes to the inspected holder, and to the doors on the way, while it is accessible. Call
-  // it before write_inspection.
+  // it before write_inspection. While `terrain` is null, the contents wait for its level.
   void follow_inspection(const Object& character, double interaction_radius_m,
-                         const game::Terrain& terrain);
+                         const game::Terrain* terrain);
 
   // The write methods of different views may run concurrently.
   // Adds the own pose, the results and the private change to `frame`.
@@ -81,6 +81,7 @@ class PrivateView {
     ObjectId holder{};
     bool is_accessible = true;  // Once false, the next frame ends the inspection.
     bool is_resolved = false;
+    bool awaits_level = false;
     bool is_answered = false;
     bool is_outdated = false;  // The client has a newer inventory, and was told to expect changes.
     SnapshotBarrier barrier;
