@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <glm/geometric.hpp>
 
+#include "core/planted_bugs.h"
 #include "level/navmesh.h"
 #include "physics/constants.h"
 
@@ -78,7 +79,7 @@ bool has_free_passage(const LocalGeometry& geometry, Vector3 start, Vector3 end)
 
 Violation check_passage(const LocalGeometry& geometry, Vector3 start, std::int32_t max_height,
                         Vector3 end) {
-  if (end.z > max_height) return Violation::too_high;
+  if (end.z > max_height && !is_bug_planted("report_ignores_height")) return Violation::too_high;
   return has_free_passage(geometry, start, end) ? Violation::none : Violation::obstructed;
 }
 

@@ -67,8 +67,8 @@ proto::Value require_hit(const Transaction& transaction,
                          std::span<const Vector3> path) {
   if (!attack.has_origin()) return {};
   const Object target = transaction.get_actor();
-  const Shot shot = trace_shot(attack, target, path, transaction.get_definition().tick_hz(),
-                               transaction.get_obstacles());
+  const Shot shot =
+      trace_shot(attack, target, path, transaction.get_definition(), transaction.get_obstacles());
   require(shot.code == proto::RESULT_OK, shot.code);
   return make_table_value({{"is_aimed", make_boolean_value(attack.has_aim())},
                            {"position", make_position_value({target.pose.instance, shot.impact})},

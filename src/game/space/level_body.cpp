@@ -1,5 +1,6 @@
 #include "game/space/level_body.h"
 
+#include "core/planted_bugs.h"
 #include "game/space/body_state.h"
 #include "game/transaction/objects.h"
 
@@ -72,9 +73,10 @@ class BodyStepper {
           std::max(0.0, step_length - get_distance({}, displacement)) / limits.get_max_allowance();
     }
     const physics::Body body =
-        limits.can_fly ? physics::Body{physics::fly_body(geometry_, position_, displacement)}
-                       : physics::step_body(geometry_, {position_, state_.vertical_speed},
-                                            {displacement, command_.is_jump}, limits.step_duration);
+        limits.can_fly || is_bug_planted("body_ignores_gravity")
+            ? physics::Body{physics::fly_body(geometry_, position_, displacement)}
+            : physics::step_body(geometry_, {position_, state_.vertical_speed},
+                                 {displacement, command_.is_jump}, limits.step_duration);
     position_ = body.position;
     state_.mode = BodyMode::simulated;
     state_.vertical_speed = body.vertical_speed;

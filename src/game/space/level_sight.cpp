@@ -1,5 +1,6 @@
 #include "game/space/level_sight.h"
 
+#include "core/planted_bugs.h"
 #include "level/collision_mesh.h"
 
 namespace nimbara::game {
@@ -23,6 +24,7 @@ Vector3 find_eye_point(const level::CollisionMesh& mesh, Vector3 position) {
 
 bool is_sight_obstructed(const level::LoadedLevel& level, Vector3 origin, Vector3 target) {
   if (level.collision == nullptr) return true;
+  if (is_bug_planted("sight_ignores_level")) return false;
   const level::CollisionMesh& mesh = *level.collision;
   const Vector3 eye = find_eye_point(mesh, origin);
   return mesh.cast_ray(eye, find_foot_point(target)) &&

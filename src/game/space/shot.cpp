@@ -2,6 +2,7 @@
 
 #include <glm/geometric.hpp>
 
+#include "core/planted_bugs.h"
 #include "game/space/level_sight.h"
 #include "game/transaction/objects.h"
 #include "physics/local_geometry.h"
@@ -15,9 +16,10 @@ using physics::to_displacement;
 using physics::to_vector;
 
 constexpr double meter = quanta_per_meter;
-// A client may display a target this far ahead of a saved pose, and deviate from that by a distance
-// plus a time at the target's speed.
-constexpr double max_extrapolation_s = 0.6;
+// A client extrapolates a saved pose by up to the view's far interval plus this margin, and may
+// deviate from that by a distance plus a time at the target's speed.
+constexpr double extrapolation_margin_s = 0.1;
+constexpr std::uint32_t default_far_interval_ticks = 10;
 constexpr double max_display_error = 0.25 * meter;
 constexpr double max_display_error_s = 0.1;
 // The heights above the feet between which a shot starts and ends.
@@ -44,12 +46,17 @@ Vector3 clamp_to_body(dvec3 offset, double radius) {
 
 // Returns the point of `path` that is nearest to `displayed`, if a client can have displayed that.
 std::optional<Vector3> rewind_target(std::span<const Vector3> path, Vector3 velocity,
-                                     const dvec3& displayed, double tick_hz) {
+                                     const dvec3& displayed,
+                                     const proto::WorldDefinition& definition) {
+  const double tick_hz = definition.tick_hz();
+  const double max_extrapolated_step_count =
+      std::max(definition.view().far_interval_ticks(), default_far_interval_ticks) +
+      extrapolation_margin_s * tick_hz;
   dvec3 rewound = to_vector(path.front());
   double error = glm::distance(rewound, displayed);
   double max_step_length = 0;
   const auto add_step = [&](const dvec3& end, const dvec3& step) {
-    const dvec3 extent = step * (1 + max_extrapolation_s * tick_hz);
+    const dvec3 extent = step * (1 + max_extrapolated_step_count);
     error = std::min(error,
                      glm::distance(find_nearest_point(end - step, extent, displayed), displayed));
     max_step_length = std::max(max_step_length, glm::length(step));
@@ -61,7 +68,8 @@ std::optional<Vector3> rewind_target(std::span<const Vector3> path, Vector3 velo
     const dvec3 point = find_nearest_point(to_vector(path[index]), step, displayed);
     if (glm::distance(point, displayed) < glm::distance(rewound, displayed)) rewound = point;
   }
-  if (error > max_display_error + max_display_error_s * tick_hz * max_step_length)
+  if (error > max_display_error + max_display_error_s * tick_hz * max_step_length &&
+      !is_bug_planted("shot_trusts_displayed_position"))
     return std::nullopt;
   return to_displacement(rewound);
 }
@@ -91,7 +99,7 @@ Shot trace_unaimed_shot(const Pose& attacker, Vector3 target, double range,
 // The attacker's claims decide only whether it has aimed well, which a cheat could fake anyway. The
 // range and the obstacles apply to points on the two saved bodies.
 Shot trace_shot(const proto::MessagePayload::HealthChange& attack, const Object& target,
-                std::span<const Vector3> path, std::uint32_t tick_hz,
+                std::span<const Vector3> path, const proto::WorldDefinition& definition,
                 const ObstacleMap* obstacles) {
   const Pose attacker = from_proto(attack.origin());
   const double range = attack.range_mm() * meter / 1'000;
@@ -104,7 +112,7 @@ Shot trace_shot(const proto::MessagePayload::HealthChange& attack, const Object&
                                                               : target.pose.position);
   const std::optional<Vector3> feet =
       rewind_target(path.empty() ? std::span(&target.pose.position, 1) : path, target.pose.velocity,
-                    displayed, tick_hz);
+                    displayed, definition);
   if (!feet) return {};
   const dvec3 origin =
       to_vector(aim.has_origin() ? from_proto(aim.origin())
@@ -116,16 +124,17 @@ Shot trace_shot(const proto::MessagePayload::HealthChange& attack, const Object&
   // A game displays a rider in its seat, beside the saved position.
   const double aim_radius = target.data->links().empty() ? radius : vehicle_radius;
   if (glm::distance(approach, {0, 0, std::clamp(approach.z, min_body_height, max_body_height)}) >
-      aim_radius)
+          aim_radius &&
+      !is_bug_planted("shot_ignores_direction"))
     return {};
 
-  const double muzzle_radius =
-      max_muzzle_distance + max_muzzle_lead_s * tick_hz * get_distance({}, attacker.velocity);
+  const double muzzle_radius = max_muzzle_distance + max_muzzle_lead_s * definition.tick_hz() *
+                                                         get_distance({}, attacker.velocity);
   Shot shot{proto::RESULT_OK,
             attacker.position + clamp_to_body(origin - to_vector(attacker.position), muzzle_radius),
             *feet + clamp_to_body(approach, radius)};
   if (get_distance(shot.muzzle, shot.impact) > range + radius) return {};
-  if (obstacles == nullptr) return shot;
+  if (obstacles == nullptr || is_bug_planted("shot_ignores_cover")) return shot;
   // No part of a body is in or behind an obstacle, as seen from its axis.
   const auto retract_point = [&](Vector3 axis_point, Vector3 point) {
     const bool is_reachable =

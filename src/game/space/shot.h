@@ -17,6 +17,7 @@ struct Shot {
 // Without `obstacles`, nothing obstructs the shot.
 [[nodiscard]] Shot trace_shot(const proto::MessagePayload::HealthChange& attack,
                               const Object& target, std::span<const Vector3> path,
-                              std::uint32_t tick_hz, const ObstacleMap* obstacles);
+                              const proto::WorldDefinition& definition,
+                              const ObstacleMap* obstacles);
 
 }  // namespace nimbara::game

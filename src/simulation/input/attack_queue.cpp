@@ -24,7 +24,7 @@ bool AttackQueue::defer_message(const proto::Message& message) {
   if (!change.has_origin() || message.is_returned()) return false;
   const game::Shot shot =
       game::trace_shot(change, target, writer_.get_pose_history().get_path(target),
-                       context_.definition.tick_hz(), /*obstacles=*/nullptr);
+                       context_.definition, /*obstacles=*/nullptr);
   if (shot.code != proto::RESULT_OK) return false;
   if (context_.ghost_feed.load_doors({target.pose.instance, shot.impact}, shot.muzzle))
     return script_messages_.queue_attack(message);

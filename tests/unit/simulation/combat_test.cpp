@@ -90,6 +90,16 @@ TEST_F(CombatTest, TargetIsRewoundOutOfCoverByAtMost500Ms) {
   EXPECT_EQ(run_attack(make_shot(carol_, get_object(carol_).pose.position)), 0U);
 }
 
+TEST_F(CombatTest, DisplayedPositionMayLeadByTheFarIntervalOfTheView) {
+  definition_.mutable_view()->set_far_interval_ticks(40);
+  start_with_weapons();
+  for (const auto& [lead_s, expected_damage] : {std::pair{2.0, 10U}, {2.6, 0U}}) {
+    run_carol(300ms);
+    const Vector3 displayed = get_object(carol_).pose.position + make_pose(0, 8 * lead_s).position;
+    EXPECT_EQ(run_attack(make_shot(carol_, displayed)), expected_damage) << lead_s;
+  }
+}
+
 TEST_F(CombatTest, NewOwnerRewindsToAPositionBeforeTheHandoff) {
   start_with_weapons();
   const Vector3 position = run_carol(300ms);
