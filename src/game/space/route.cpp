@@ -5,7 +5,9 @@
 #include <optional>
 #include <ranges>
 
+#include "core/planted_bugs.h"
 #include "game/space/direction.h"
+#include "game/space/ground_walker.h"
 #include "game/space/speed.h"
 #include "protocol/codec/conversions.h"
 
@@ -126,6 +128,13 @@ bool is_on_course(Vector3 offset, Vector3 velocity, double step_length) {
                                    std::min(step_length / 4, negligible_miss_distance));
 }
 
+// The id spreads the next planning of NPCs that were adopted together over many steps.
+std::uint32_t get_max_step_count(const Object& npc, double step_length) {
+  return static_cast<std::uint32_t>(std::clamp(
+      max_leg_length / step_length, 1.0,
+      static_cast<double>(base_leg_step_count + to_number(npc.id) % base_leg_step_count)));
+}
+
 // Returns a leg with step_count 0 if the first step is obstructed. It keeps a velocity that is on
 // course, so a new owner that plans in the middle of a leg continues that leg exactly.
 Leg aim_at(const Terrain& terrain, const Object& npc, const Course& course) {
@@ -135,11 +144,7 @@ Leg aim_at(const Terrain& terrain, const Object& npc, const Course& course) {
       is_on_course(offset, npc.pose.velocity, step_length)
           ? npc.pose.velocity
           : scale_vector(offset, std::min(1.0, step_length / get_distance({}, offset)));
-  // The id spreads the next planning of NPCs that were adopted together over many steps.
-  const auto max_step_count = static_cast<std::uint32_t>(
-      std::min(max_leg_length / step_length,
-               static_cast<double>(base_leg_step_count + to_number(npc.id) % base_leg_step_count)));
-  const auto later_steps = std::views::iota(1U, std::max(1U, max_step_count));
+  const auto later_steps = std::views::iota(1U, get_max_step_count(npc, step_length));
   const auto first_off_course = std::ranges::partition_point(later_steps, [&](std::uint32_t step) {
     return is_on_course(offset - scale_vector(velocity, step), velocity, step_length);
   });
@@ -150,6 +155,40 @@ Leg aim_at(const Terrain& terrain, const Object& npc, const Course& course) {
     leg.step_count /= 2;
   }
   return leg;
+}
+
+// Like aim_at, but the ground decides the height. course.waypoint is at the height of `npc`.
+Leg follow_ground(const Terrain& terrain, const Object& npc, const Course& course) {
+  if (terrain.find_level(npc.pose.instance)->collision == nullptr)
+    return {{}, npc.pose.heading, /*step_count=*/1};
+  const Vector3 offset = course.waypoint - npc.pose.position;
+  // Returns the first step from `first_step` on that `velocity` does not take toward the waypoint.
+  const auto find_course_end = [&](Vector3 velocity, std::uint32_t first_step,
+                                   std::uint32_t end_step) {
+    if (std::abs(get_distance({}, velocity) - course.step_length) > max_rounding_error)
+      return first_step;
+    velocity.z = 0;
+    const auto steps = std::views::iota(first_step, end_step);
+    const auto end = std::ranges::partition_point(steps, [&](std::uint32_t step) {
+      const Vector3 remainder = offset - scale_vector(velocity, step);
+      return get_distance({}, remainder) >= course.step_length &&
+             is_on_course(remainder, velocity, get_distance({}, velocity));
+    });
+    return first_step + static_cast<std::uint32_t>(end - steps.begin());
+  };
+  const GroundWalker walker(terrain, npc.pose);
+  GroundWalker::Slope slope{npc.pose.velocity};
+  slope.step_count = walker.count_steps(
+      slope.velocity,
+      find_course_end(slope.velocity, 0, get_max_step_count(npc, course.step_length)));
+  if (slope.step_count == 0) {
+    slope = walker.find_slope(offset, course.step_length);
+    if (slope.step_count > 1)
+      slope.step_count = find_course_end(slope.velocity, 1, slope.step_count);
+  }
+  const bool is_vertical = slope.velocity.x == 0 && slope.velocity.y == 0;
+  return {slope.velocity, is_vertical ? npc.pose.heading : get_heading(slope.velocity),
+          slope.step_count};
 }
 
 Leg steer_along(const Terrain& terrain, const Object& npc, const Course& course) {
@@ -176,19 +215,24 @@ Leg plan_leg(const Terrain& terrain, std::uint32_t tick_hz, const Object& npc,
              proto::Route& route) {
   if (route.speed_mm_per_s() == 0) return {.heading = npc.pose.heading};
   const double step_length = std::max(1.0, get_step_length(route.speed_mm_per_s(), tick_hz));
+  const bool follows_ground = has_wander_area(route) && !route.is_navmesh_path() &&
+                              terrain.find_level(npc.pose.instance) != nullptr &&
+                              !is_bug_planted("wanderer_ignores_ground");
   for (int attempt = 0; attempt < max_waypoint_attempt_count; ++attempt) {
-    const std::optional<Vector3> waypoint = get_waypoint(terrain, npc, route);
+    std::optional<Vector3> waypoint = get_waypoint(terrain, npc, route);
     if (!waypoint) return {.heading = npc.pose.heading, .has_route_changed = attempt > 0};
+    if (follows_ground) waypoint->z = npc.pose.position.z;
     // Only the end of a route, or a corner beside a building, is reached by a shorter step, so the
     // speed is constant elsewhere.
     const bool is_last = route.waypoints_size() == 1 && !has_wander_area(route);
     const double distance = get_distance(npc.pose.position, *waypoint);
-    if (distance >= step_length ||
-        (distance >= 1 && (is_last || !can_cut_corner(terrain, npc.pose, route)))) {
+    if (distance >= step_length || (distance >= 1 && !follows_ground &&
+                                    (is_last || !can_cut_corner(terrain, npc.pose, route)))) {
       const Course course{advance_toward(npc.pose.position, *waypoint, max_aim_distance),
-                          route.weave_degrees(), route.is_navmesh_path(), step_length,
-                          route.wander_seed()};
-      Leg leg = steer_along(terrain, npc, course);
+                          follows_ground ? 0 : route.weave_degrees(), route.is_navmesh_path(),
+                          step_length, route.wander_seed()};
+      Leg leg =
+          follows_ground ? follow_ground(terrain, npc, course) : steer_along(terrain, npc, course);
       leg.course = course;
       leg.has_route_changed = attempt > 0;
       if (leg.step_count > 0) return leg;
