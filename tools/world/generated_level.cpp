@@ -4,6 +4,7 @@
 #include <set>
 
 #include "assets/asset.h"
+#include "level/collision_mesh.h"
 #include "level/glb_writer.h"
 #include "level/level_codec.h"
 #include "protocol/codec/conversions.h"
@@ -11,28 +12,61 @@
 namespace nimbara::bench {
 namespace {
 
-constexpr double max_ground_height_m = 0.2;
 constexpr std::int32_t lot_side = 80 * quanta_per_meter;
+constexpr double max_level_height_m = 50;
 constexpr double tower_radius_m = 6;
 constexpr double tower_height_m = 20;
+constexpr double foundation_depth_m = 3;
 constexpr int tower_side_count = 12;
+constexpr double bridge_length_m = 56;
+constexpr double bridge_width_m = 8;
+constexpr double bridge_height_m = 4.5;
+constexpr int bridge_section_count = 14;
+
+// The hills are up to 30 m high, and their slopes reach 15 degrees.
+Vector3 make_ground_position(double x_m, double y_m) {
+  const double height_m = 15.5 + 12 * std::sin(x_m / 95) * std::sin(y_m / 110 + 1) +
+                          3 * std::sin(x_m / 37 + y_m / 53) + 0.4 * std::sin(x_m / 11 - y_m / 8);
+  return {to_quanta(x_m), to_quanta(y_m), to_quanta(height_m)};
+}
+
+void add_quad(const std::array<Vector3, 4>& corners, std::vector<level::Triangle>& triangles) {
+  triangles.push_back({corners[0], corners[1], corners[2]});
+  triangles.push_back({corners[0], corners[2], corners[3]});
+}
 
 void add_ground(const Rectangle& bounds, int triangle_count,
                 std::vector<level::Triangle>& triangles) {
   const auto side_count = static_cast<int>(std::ceil(std::sqrt(triangle_count / 2.0)));
   const auto make_vertex = [&](double column, double row) {
-    return Vector3{
-        static_cast<std::int32_t>(std::lerp(bounds.min_x, bounds.max_x, column / side_count)),
-        static_cast<std::int32_t>(std::lerp(bounds.min_y, bounds.max_y, row / side_count)),
-        to_quanta(max_ground_height_m * std::abs(std::sin(column) * std::cos(2 * row)))};
+    return make_ground_position(
+        to_meters(std::lerp(bounds.min_x, bounds.max_x, column / side_count)),
+        to_meters(std::lerp(bounds.min_y, bounds.max_y, row / side_count)));
   };
   for (int row = 0; row < side_count; ++row) {
     for (int column = 0; column < side_count; ++column) {
-      const Vector3 south_west = make_vertex(column, row);
-      const Vector3 north_east = make_vertex(column + 1, row + 1);
-      triangles.push_back({south_west, make_vertex(column + 1, row), north_east});
-      triangles.push_back({south_west, north_east, make_vertex(column, row + 1)});
+      add_quad({make_vertex(column, row), make_vertex(column + 1, row),
+                make_vertex(column + 1, row + 1), make_vertex(column, row + 1)},
+               triangles);
     }
+  }
+}
+
+// An arch without parapets, whose ends are below the ground.
+void add_bridge(Vector3 center, bool leads_east, std::vector<level::Triangle>& triangles) {
+  const auto make_vertex = [&](double section, double side) {
+    const double fraction = section / bridge_section_count;
+    const double along_m = (fraction - 0.5) * bridge_length_m;
+    const double across_m = side * bridge_width_m / 2;
+    const double height_m = (bridge_height_m + 0.5) * std::sin(std::numbers::pi * fraction) - 0.5;
+    return make_ground_position(to_meters(center.x) + (leads_east ? along_m : -across_m),
+                                to_meters(center.y) + (leads_east ? across_m : along_m)) +
+           Vector3{0, 0, to_quanta(height_m)};
+  };
+  for (int section = 0; section < bridge_section_count; ++section) {
+    add_quad({make_vertex(section, -1), make_vertex(section + 1, -1), make_vertex(section + 1, 1),
+              make_vertex(section, 1)},
+             triangles);
   }
 }
 
@@ -46,8 +80,7 @@ void add_tower(Vector3 center, std::vector<level::Triangle>& triangles) {
   for (int index = 0; index < tower_side_count; ++index) {
     const Vector3 first = make_corner(index);
     const Vector3 second = make_corner(index + 1);
-    triangles.push_back({first, second, second + up});
-    triangles.push_back({first, second + up, first + up});
+    add_quad({first, second, second + up, first + up}, triangles);
     triangles.push_back({first + up, second + up, center + up});
   }
 }
@@ -66,7 +99,7 @@ void add_level(const std::vector<level::Triangle>& triangles, proto::CreateWorld
   for (const auto& [hash, chunk] : chunks) world.add_asset_chunks(*chunk);
 }
 
-std::vector<level::Triangle> generate_level(const proto::CreateWorld& world, int triangle_count) {
+void add_generated_level(int triangle_count, proto::CreateWorld& world) {
   const Rectangle bounds = from_proto(world.definition().bounds());
   std::vector<level::Triangle> triangles;
   add_ground(bounds, triangle_count, triangles);
@@ -80,10 +113,26 @@ std::vector<level::Triangle> generate_level(const proto::CreateWorld& world, int
   }
   for (std::int32_t y = lot_side / 2; y < bounds.max_y; y += lot_side) {
     for (std::int32_t x = lot_side / 2; x < bounds.max_x; x += lot_side) {
-      if (!occupied_centers.contains({x, y})) add_tower({x, y}, triangles);
+      const Vector3 center = make_ground_position(to_meters(x), to_meters(y));
+      if ((x / lot_side + y / lot_side) % 2 == 1) {
+        add_bridge(center, /*leads_east=*/x / lot_side % 2 == 0, triangles);
+      } else if (!occupied_centers.contains({x, y})) {
+        add_tower(center - Vector3{0, 0, to_quanta(foundation_depth_m)}, triangles);
+      }
     }
   }
-  return triangles;
+  add_level(triangles, world);
+  const level::CollisionMesh mesh(std::move(triangles));
+  const auto lift_pose = [&](proto::Pose& pose) {
+    const Vector3 position = from_proto(pose.position());
+    const auto hit =
+        mesh.cast_ray(position + Vector3{0, 0, to_quanta(max_level_height_m)}, position);
+    if (hit) pose.mutable_position()->set_z(hit->position.z);
+  };
+  for (proto::Object& object : *world.mutable_objects()) {
+    if (object.has_pose()) lift_pose(*object.mutable_pose());
+  }
+  std::ranges::for_each(*world.mutable_definition()->mutable_spawn_points(), lift_pose);
 }
 
 }  // namespace nimbara::bench

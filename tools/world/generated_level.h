@@ -9,10 +9,9 @@ namespace nimbara::bench {
 // Makes `triangles` the level of instance 0, without a navmesh.
 void add_level(const std::vector<level::Triangle>& triangles, proto::CreateWorld& world);
 
-// Returns at least `triangle_count` triangles that cover the world's bounds: uneven ground, and a
-// round tower every 80 m where no object stands. Bots and wandering NPCs can't find paths, so the
-// ground stays below a step's height, and a walker slides around a tower.
-[[nodiscard]] std::vector<level::Triangle> generate_level(const proto::CreateWorld& world,
-                                                          int triangle_count);
+// Covers the world with at least `triangle_count` triangles of hills, and lifts its objects and
+// spawn points onto the highest surface. Lots of 80 m alternately have a bridge and a tower. Bots
+// can't find paths, so every slope is walkable, and a tower is round.
+void add_generated_level(int triangle_count, proto::CreateWorld& world);
 
 }  // namespace nimbara::bench

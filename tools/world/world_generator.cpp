@@ -78,7 +78,7 @@ class WorldGenerator {
         }))
       add_weapons(result_.world);
     if (const int count = scenario_.city.level_triangle_count; count > 0)
-      add_level(generate_level(result_.world, count), result_.world);
+      add_generated_level(count, result_.world);
     divide_city();
     add_offline_characters(scenario_, result_.world);
     return std::move(result_);
