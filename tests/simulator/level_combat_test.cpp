@@ -4,11 +4,13 @@
 #include <numbers>
 
 #include "combat.h"
+#include "core/planted_bugs.h"
 #include "game/transaction/objects.h"
 #include "level/demo_level.h"
 #include "level/importer.h"
 #include "operations/launcher/world_division.h"
 #include "physics/capsule_controller.h"
+#include "protocol/codec/conversions.h"
 #include "tests/simulator/fault_injector.h"
 #include "tests/simulator/scripted_city.h"
 #include "tests/support/environment_variables.h"
@@ -183,6 +185,14 @@ class CombatCity {
     builder.add_root(proto::KIND_PLAYER_VEHICLE, {.position = homes.front()});
     builder.add_driving_npc(make_pose(110, 125), make_pose(250, 125), 2'000);
     proto::CreateWorld world = builder.get_world();
+    // It wanders on the hill, and across a district border.
+    proto::Route route;
+    route.set_speed_mm_per_s(8'000);
+    route.set_wander_radius(to_quanta(60));
+    *route.mutable_wander_center() = to_proto(make_position(70, 170));
+    *world.add_objects() =
+        game::make_npc(proto::KIND_NPC_PEDESTRIAN, ObjectId(world.objects_size() + 1),
+                       {.position = make_position(60, 196, 12)}, route);
     proto::Content content;
     proto::TypeDefinition& rifle = *content.add_types();
     rifle.set_name("rifle");
@@ -339,6 +349,52 @@ TEST_P(LevelCombatTest, EachHitOfAStandingTargetCountsExactlyOnceDespiteFaults) 
     const std::size_t damage = run.drain_and_check();
     EXPECT_EQ(damage, run.count_accepted_shots());
     EXPECT_GT(damage, 10U);
+  }
+}
+
+// Each player tries one cheat, on the bridge, below it or in the air. Returns the violations.
+std::vector<std::string> check_cheaters(std::size_t shard_count) {
+  CombatCity run(
+      1, shard_count,
+      {make_position(126, 126, 5.5), make_position(130, 130, 5.5), make_position(130, 126),
+       make_position(126, 130), make_position(140, 128), make_position(150, 128, 8)});
+  run.run_steps(100, [&](std::size_t index, SimulatedPlayer& player) {
+    const Vector3 home = run.engines[index].home;
+    if (index == 4) return run.report_position(index, player, home + make_position(0, 0, 4));
+    if (index > 4 || !player.has_all_results()) return;
+    const std::size_t target_index = index == 0 ? 1 : 0;
+    const Vector3 displayed = run.engines[target_index].home + make_position(index == 1 ? 3 : 0, 0);
+    proto::Action shot = make_item_action(run.city.players[target_index].character, "attack",
+                                          run.engines[index].rifle);
+    if (index != 3) {
+      proto::Aim& aim = *shot.mutable_attack()->mutable_aim();
+      *aim.mutable_target_position() = to_proto(displayed);
+      *aim.mutable_direction() = to_proto(displayed + make_position(index == 0 ? 2 : 0, 0) - home);
+    }
+    player.send_action(shot);
+  });
+  run.city.cluster.run_for(3s);
+  return run.city.drain_and_check();
+}
+
+TEST_P(LevelCombatTest, CheatersViolateNothing) {
+  EXPECT_THAT(check_cheaters(GetParam()), testing::IsEmpty());
+}
+
+TEST_P(LevelCombatTest, CheckerFindsEachPlantedBug) {
+  if (!can_plant_bugs) GTEST_SKIP() << "needs the CMake option NIMBARA_PLANTED_BUGS";
+  for (const auto& [name, expected_message] :
+       {std::pair{"report_ignores_height", "vertically in one step"},
+        {"body_ignores_gravity", "has hovered"},
+        {"wanderer_ignores_ground", "has left the ground"},
+        {"shot_ignores_direction", "passes beside"},
+        {"shot_trusts_displayed_position", "no client can have displayed"},
+        {"shot_ignores_cover", "the level hides it"},
+        {"sight_ignores_level", "the level hides it"}}) {
+    plant_bug(name);
+    const std::vector<std::string> violations = check_cheaters(GetParam());
+    plant_bug("");
+    EXPECT_THAT(violations, testing::Contains(testing::HasSubstr(expected_message))) << name;
   }
 }
 

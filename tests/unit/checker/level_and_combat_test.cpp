@@ -36,6 +36,18 @@ TEST(LevelRulesTest, DetectsStepsThatExceedTheSpeedLimitByMoreThanTheJitter) {
   EXPECT_THAT(check_steps(make_pose(0, -0.8), 6), Contains(HasSubstr("ahead of its speed limit")));
 }
 
+TEST(LevelRulesTest, DetectsAClimbAboveAJumpAndAFallAboveTheSpeedLimit) {
+  EXPECT_THAT(check_steps(make_pose(0, -0.1, 0.2), 7), IsEmpty());
+  EXPECT_THAT(check_steps(make_pose(0, -0.1, 0.2), 15), Contains(HasSubstr("flies at")));
+  EXPECT_THAT(check_steps(make_pose(0, 0, 3), 1), Contains(HasSubstr("vertically in one step")));
+  EXPECT_THAT(check_steps(make_pose(0, 0, -16), 1), Contains(HasSubstr("vertically in one step")));
+}
+
+TEST(LevelRulesTest, DetectsAGlide) {
+  EXPECT_THAT(check_steps(make_pose(0, -0.3, 0.02), 60), IsEmpty());
+  EXPECT_THAT(check_steps(make_pose(0, -0.3, 0.02), 90), Contains(HasSubstr("flies at")));
+}
+
 // The actor's pistol deals 10 within 10 m. The target's owner saves `damage`.
 std::vector<std::string> check_hit(ObjectId target, std::uint32_t damage) {
   GameRun run;

@@ -1,2 +1,2 @@
 nimbara_add_library(checker_replay nimbara_bench_history nimbara_checker_evidence
-  nimbara_checker_rules nimbara_assets nimbara_level nimbara_objects nimbara_protocol)
+  nimbara_checker_rules nimbara_assets nimbara_level nimbara_objects nimbara_protocol glm::glm)

@@ -1,25 +1,23 @@
 #include "tools/checker/replay/attack_checker.h"
 
+#include "tools/checker/replay/shot_geometry.h"
+
 namespace nimbara::bench {
 namespace {
 
 constexpr std::uint32_t default_max_health = 100;
 // An aimed shot goes from a muzzle to the edge of a rewound target, not between two positions.
 constexpr double max_body_extent_m = 8;
-constexpr double max_muzzle_lead_s = 0.15;
-constexpr double max_body_speed_mps = 80;  // Driving and falling.
 
 double get_max_distance_m(const ReplayState& state,
                           const proto::MessagePayload::HealthChange& attack) {
   const double range_m = (attack.range_mm() + 1.0) / 1'000;
   if (!attack.has_aim()) return range_m;
-  const proto::Content& content = state.shard->content;
-  const double rewind_s = (content.has_max_rewind_ms() ? content.max_rewind_ms() : 500) / 1'000.0;
   const double attacker_speed_mps =
       to_meters(get_distance({}, read_vector(attack.origin().velocity()))) *
       state.timeline.definition.tick_hz();
   return range_m + max_body_extent_m + max_muzzle_lead_s * attacker_speed_mps +
-         rewind_s * max_body_speed_mps;
+         get_max_rewind_s(state) * max_body_speed_mps;
 }
 
 }  // namespace
@@ -54,6 +52,10 @@ void check_attack(const ReplayState& state, const proto::Transaction& transactio
       distance_m > get_max_distance_m(state, attack)) {
     state.report({Promise::exact_replay}, "attack {} hits object {}, which is out of its range",
                  message->first, target_id);
+  } else if (const char* cause =
+                 find_miss_cause(state, attack, state.timeline.find_object(target_id))) {
+    state.report({Promise::exact_replay}, "attack {} hits object {}, but {}", message->first,
+                 target_id, cause);
   }
 }
 

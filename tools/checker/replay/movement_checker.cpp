@@ -33,6 +33,7 @@ void MovementChecker::apply_slices() {
   for (const LaneResult& result : results) {
     batch.state_change_count += result.state_change_count;
     for (const ObjectNumber number : result.outside_objects) margins_.note_position(number);
+    for (const ObjectNumber number : result.level_movers) levels_.check_step(number);
     std::ranges::copy(result.moved_group_members, std::back_inserter(moved_group_members_));
     std::ranges::copy(result.momentum_users, std::back_inserter(momentum_users_));
   }

@@ -1,6 +1,7 @@
 // Applies a batch's movement, and checks momentum and that groups move together.
 #pragma once
 
+#include "tools/checker/replay/level_checker.h"
 #include "tools/checker/replay/margin_checker.h"
 #include "tools/checker/replay/row_checker.h"
 #include "tools/checker/replay/task_pool.h"
@@ -19,6 +20,8 @@ class MovementChecker {
         tasks_(tasks) {}
 
   void apply_movement(const proto::Batch& batch, SessionId session);
+  // Call it at the end of the log.
+  void check_resting_bodies() const { levels_.check_resting_bodies(); }
 
  private:
   void apply_slices();
@@ -32,6 +35,7 @@ class MovementChecker {
   FenceChecker& fences_;
   ObstacleChecker& obstacles_;
   TaskPool& tasks_;
+  LevelChecker levels_{state_};
   std::vector<ObjectNumber> moved_group_members_;
   std::vector<MomentumUser> momentum_users_;
 };

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "level/collision_mesh.h"
 #include "level/level_codec.h"
 #include "tools/checker/rules/game_rules.h"
 
@@ -17,12 +16,18 @@ constexpr double max_straight_step_length = 0.45 * quanta_per_meter;
 
 bool MovementLimits::add_definition(const proto::WorldDefinition& definition,
                                     const proto::Content& content) {
+  const std::map<InstanceId, FixedLevel> former_levels = std::exchange(fixed_levels_, {});
   for (const proto::Level& level : definition.levels()) {
-    auto& mesh = levels_[InstanceId{level.instance()}][level.collision().hash()];
-    if (mesh != nullptr) continue;
-    mesh = std::make_shared<const level::CollisionMesh>(
-        level::decode_triangles(assets::assemble_asset(level.collision(), chunks_)));
+    const InstanceId instance{level.instance()};
+    auto& mesh = levels_[instance][level.collision().hash()];
+    if (mesh == nullptr) {
+      mesh = std::make_shared<const level::CollisionMesh>(
+          level::decode_triangles(assets::assemble_asset(level.collision(), chunks_)));
+    }
+    if (!has_definition_ || (former_levels.contains(instance) && levels_[instance].size() == 1))
+      fixed_levels_[instance] = {mesh, level.floor_height()};
   }
+  has_definition_ = true;
   for (const proto::TypeDefinition& type : content.types()) {
     if (type.kind() != proto::KIND_PLAYER_CHARACTER && type.kind() != proto::KIND_PLAYER_VEHICLE)
       continue;
@@ -32,6 +37,11 @@ bool MovementLimits::add_definition(const proto::WorldDefinition& definition,
     limits.can_fly |= type.can_fly();
   }
   return !levels_.empty() || !types_.empty();
+}
+
+const FixedLevel* MovementLimits::find_fixed_level(InstanceId instance) const {
+  const auto entry = fixed_levels_.find(instance);
+  return entry == fixed_levels_.end() ? nullptr : &entry->second;
 }
 
 const MovementLimits::TypeLimits* MovementLimits::find_type(const SavedDetails& details) const {

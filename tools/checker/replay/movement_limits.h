@@ -5,10 +5,7 @@
 #include "assets/asset.h"
 #include "protocol/content.pb.h"
 #include "tools/checker/evidence/timeline.h"
-
-namespace nimbara::level {
-class CollisionMesh;
-}
+#include "tools/checker/replay/fixed_level.h"
 
 namespace nimbara::bench {
 
@@ -19,6 +16,8 @@ class MovementLimits {
   bool add_definition(const proto::WorldDefinition& definition, const proto::Content& content);
 
   [[nodiscard]] bool has_level(InstanceId instance) const { return levels_.contains(instance); }
+  // Returns null if any definition has another level in `instance`, or none.
+  [[nodiscard]] const FixedLevel* find_fixed_level(InstanceId instance) const;
   // Without the momentum of a character that has dismounted.
   [[nodiscard]] double get_max_speed_mps(const SavedDetails& details) const;
   [[nodiscard]] bool can_fly(const SavedDetails& details) const;
@@ -37,6 +36,8 @@ class MovementLimits {
   assets::ChunkMap chunks_;
   // By the hash of their asset.
   std::map<InstanceId, std::map<std::string, std::shared_ptr<const level::CollisionMesh>>> levels_;
+  std::map<InstanceId, FixedLevel> fixed_levels_;
+  bool has_definition_ = false;
   std::map<std::string, TypeLimits> types_;
 };
 

@@ -15,15 +15,18 @@ constexpr Duration max_neighbour_feed_age = 500ms;  // From docs/internals/distr
 
 Obstruction ObstacleChecker::find_obstruction(ObjectId actor, ObjectId target) const {
   const SnapshotLookup find_snapshot = state_.make_snapshot_lookup();
-  const SightLine line(find_snapshot(actor), find_snapshot(target));
+  const InstanceId instance = find_snapshot(actor).details->instance;
+  const bool has_level = state_.movement_limits.has_level(instance);
+  const SightLine line(find_snapshot(actor), find_snapshot(target), has_level);
   if (std::ranges::any_of(state_.shard->definition.buildings(),
                           [&](const auto& building) { return line.crosses_building(building); })) {
     return Obstruction::certain;
   }
-  // The checker does not state a level's rule of sight.
-  Obstruction obstruction = state_.movement_limits.has_level(find_snapshot(actor).details->instance)
-                                ? Obstruction::uncertain
-                                : Obstruction::none;
+  const FixedLevel* level = state_.movement_limits.find_fixed_level(instance);
+  if (level != nullptr && level->obstructs_sight(find_snapshot(actor).position, line.get_end()))
+    return Obstruction::certain;
+  Obstruction obstruction =
+      has_level && level == nullptr ? Obstruction::uncertain : Obstruction::none;
   for (const ObjectId door :
        state_.doors.find_doors(find_snapshot(actor).position, find_snapshot(target).position)) {
     obstruction = std::max(obstruction, verify_door(line, state_.timeline.find_object(door)));

@@ -50,6 +50,7 @@ Timeline Replay::take_timeline() && {
   }
   for (ObjectNumber number = 0; number < state_.objects.size(); ++number)
     versions_.close_run(number);
+  if (state_.shard != nullptr) movement_.check_resting_bodies();
   return std::move(state_.timeline);
 }
 

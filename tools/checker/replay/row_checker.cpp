@@ -79,7 +79,10 @@ std::uint64_t get_momentum_step_count(MotionState state) { return state.counters
   if (!state_.shard->area.contains(object.position)) result_.outside_objects.push_back(number);
   if (object.is_on_level) {
     check_level_step(number);
+    if (object.velocity != Vector3{}) result_.level_movers.push_back(number);
   } else {
+    if (row.velocity_change != Vector3{} && state_.movement_limits.has_level(object.instance))
+      result_.level_movers.push_back(number);
     if (get_squared_length(object.velocity) > object.max_step_squared) check_speed(number);
     if (object.velocity.z > 0) obstacles_.check_climb(number);
   }

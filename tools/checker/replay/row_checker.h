@@ -16,6 +16,7 @@ struct LaneResult {
   std::uint32_t state_change_count = 0;
   std::vector<ObjectNumber> outside_objects;  // Those outside the shard's district.
   std::vector<ObjectNumber> moved_group_members;
+  std::vector<ObjectNumber> level_movers;  // For LevelChecker::check_step.
   std::vector<MomentumUser> momentum_users;
 };
 

@@ -9,7 +9,8 @@ constexpr int cell_shift = 17;  // 32 m.
 constexpr std::int32_t max_door_reach = 9 * quanta_per_meter;
 constexpr std::array axes{&Vector3::x, &Vector3::y, &Vector3::z};
 
-// Returns the corners of a closed door, relative to its position.
+}  // namespace
+
 std::pair<Vector3, Vector3> get_door_offsets(const SavedDetails& door) {
   const bool is_facing_north_or_south = (door.placed_heading + 8'192) % 32'768 >= 16'384;
   Vector3 corner{quanta_per_meter / 2, quanta_per_meter / 2, 3 * quanta_per_meter};
@@ -17,8 +18,6 @@ std::pair<Vector3, Vector3> get_door_offsets(const SavedDetails& door) {
     (is_facing_north_or_south ? corner.x : corner.y) = to_quanta(width_mm / 2'000.0);
   return {{-corner.x, -corner.y, 0}, corner};
 }
-
-}  // namespace
 
 void DoorIndex::add_door(ObjectId door, Vector3 position) {
   cells_[get_cell({.position = position}, cell_shift)].insert(door);
@@ -39,7 +38,7 @@ std::set<ObjectId> DoorIndex::find_doors(Vector3 first, Vector3 second) const {
   return doors;
 }
 
-SightLine::SightLine(const ObjectSnapshot& actor, const ObjectSnapshot& target)
+SightLine::SightLine(const ObjectSnapshot& actor, const ObjectSnapshot& target, bool has_level)
     : instance_(actor.details->instance), start_(actor.position), end_(target.position) {
   if (!target.details->has_kind(proto::KIND_DOOR)) return;
   const auto [door_min_offset, door_max_offset] = get_door_offsets(*target.details);
@@ -47,6 +46,7 @@ SightLine::SightLine(const ObjectSnapshot& actor, const ObjectSnapshot& target)
     end_.*axis = std::clamp(start_.*axis, end_.*axis + door_min_offset.*axis - 1,
                             end_.*axis + door_max_offset.*axis);
   }
+  if (has_level) end_.z = target.position.z;
 }
 
 bool SightLine::crosses_building(const proto::Building& building) const {

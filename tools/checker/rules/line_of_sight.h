@@ -8,6 +8,9 @@ namespace nimbara::bench {
 // `uncertain` if the actor's node may have known a door in either state.
 enum class Obstruction : std::uint8_t { none, uncertain, certain };
 
+// Returns the corners of a closed door, relative to its position.
+[[nodiscard]] std::pair<Vector3, Vector3> get_door_offsets(const SavedDetails& door);
+
 class DoorIndex {
  public:
   // Call it with each position that a door gets. Its earlier entries stay.
@@ -19,11 +22,13 @@ class DoorIndex {
   HashMap<Cell, std::set<ObjectId>> cells_;
 };
 
-// From an actor to its target; for a door, to the nearest point of that.
+// From an actor to its target; for a door, to the nearest point of that, which on a level is at
+// its base.
 class SightLine {
  public:
-  SightLine(const ObjectSnapshot& actor, const ObjectSnapshot& target);
+  SightLine(const ObjectSnapshot& actor, const ObjectSnapshot& target, bool has_level);
 
+  [[nodiscard]] Vector3 get_end() const { return end_; }
   [[nodiscard]] bool crosses_building(const proto::Building& building) const;
   [[nodiscard]] bool crosses_closed_door(const ObjectSnapshot& door) const;
 

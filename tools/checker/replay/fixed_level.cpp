@@ -1,0 +1,44 @@
+#include "tools/checker/replay/fixed_level.h"
+
+#include <algorithm>
+
+namespace nimbara::bench {
+
+bool FixedLevel::touches_box(const level::Bounds& box) const {
+  bool has_contact = box.min.z <= floor_height;
+  mesh->visit_triangles(box, [&](const level::Triangle& triangle) {
+    level::Bounds bounds;
+    bounds.include_triangle(triangle);
+    if (has_contact || !bounds.overlaps(box)) return;
+    const Vector3 first = triangle[1] - triangle[0];
+    const Vector3 second = triangle[2] - triangle[0];
+    // The range of the box's signed distances from the plane, times the length of the normal.
+    double min_distance = 0;
+    double max_distance = 0;
+    constexpr std::array axes{&Vector3::x, &Vector3::y, &Vector3::z, &Vector3::x, &Vector3::y};
+    for (std::size_t index = 0; index < 3; ++index) {
+      const double normal = 1.0 * first.*axes[index + 1] * second.*axes[index + 2] -
+                            1.0 * first.*axes[index + 2] * second.*axes[index + 1];
+      const double lower = normal * ((box.min - triangle[0]).*axes[index]);
+      const double upper = normal * ((box.max - triangle[0]).*axes[index]);
+      min_distance += std::min(lower, upper);
+      max_distance += std::max(lower, upper);
+    }
+    has_contact = min_distance <= 0 && max_distance >= 0;
+  });
+  return has_contact;
+}
+
+bool FixedLevel::obstructs_sight(Vector3 actor, Vector3 target) const {
+  const auto get_foot = [](Vector3 position) { return position + Vector3{0, 0, to_quanta(0.25)}; };
+  const auto find_eye = [&](Vector3 position) {
+    Vector3 eye = position + Vector3{0, 0, to_quanta(1.5)};
+    if (const auto ceiling = mesh->cast_ray(get_foot(position), eye))
+      eye.z = std::max(get_foot(position).z, ceiling->position.z - to_quanta(0.01));
+    return eye;
+  };
+  const Vector3 eye = find_eye(actor);
+  return mesh->cast_ray(eye, get_foot(target)) && mesh->cast_ray(eye, find_eye(target));
+}
+
+}  // namespace nimbara::bench

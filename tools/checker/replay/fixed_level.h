@@ -1,0 +1,18 @@
+// A level that every definition so far has had, so that no node can have used another one.
+#pragma once
+
+#include "level/collision_mesh.h"
+
+namespace nimbara::bench {
+
+struct FixedLevel {
+  // It may also return true for a box that is just beside a triangle, in that triangle's plane.
+  [[nodiscard]] bool touches_box(const level::Bounds& box) const;
+  // The rule of "Line of sight" in docs/guides/levels.md. Both arguments are positions of feet.
+  [[nodiscard]] bool obstructs_sight(Vector3 actor, Vector3 target) const;
+
+  std::shared_ptr<const level::CollisionMesh> mesh;
+  std::int32_t floor_height = 0;
+};
+
+}  // namespace nimbara::bench
