@@ -108,9 +108,17 @@ class BodyMover {
     return std::nullopt;
   }
 
+  // A report may have left the body nearer to a wall than its radius. It must get no nearer.
+  [[nodiscard]] bool is_leaving_overlap(Vector3 target) const {
+    const std::optional<glm::dvec3> separation = geometry_.find_overlap(body_capsule, position_);
+    if (!separation) return false;
+    const std::optional<glm::dvec3> next_separation = geometry_.find_overlap(body_capsule, target);
+    return !next_separation || glm::length(*next_separation) >= glm::length(*separation) - 1e-6;
+  }
+
   [[nodiscard]] std::optional<Vector3> plan_substep(Vector3 target) const {
     std::optional<Vector3> result = resolve_overlaps(target);
-    if (!result && geometry_.find_overlap(body_capsule, position_)) result = target;
+    if (!result && is_leaving_overlap(target)) result = target;
     // Only a body that starts inside a surface could cross one.
     const Vector3 center{0, 0, body_capsule.lower_height};
     if (result && geometry_.cast_ray(position_ + center, *result + center)

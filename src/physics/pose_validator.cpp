@@ -69,6 +69,13 @@ bool is_segment_free(const LocalGeometry& geometry, Vector3 start, Vector3 end) 
   return true;
 }
 
+// Returns whether a surface is between the sink depth and `height` above `position`.
+bool crosses_axis(const LocalGeometry& geometry, Vector3 position, std::int32_t height) {
+  return geometry
+      .cast_ray(position + Vector3{0, 0, height}, position + Vector3{0, 0, max_sink_depth})
+      .has_value();
+}
+
 // The straight line between two reports may cut the edge of a ledge.
 bool has_free_passage(const LocalGeometry& geometry, Vector3 start, Vector3 end) {
   const Vector3 corner =
@@ -97,7 +104,7 @@ bool try_walk(const LocalGeometry& geometry, Vector3 position, ReportState& stat
   walked.position = walk_body(geometry, {state.position.x, state.position.y, start_ground->height},
                               position - state.position);
   const auto ground = find_walkable_support(geometry, walked.position);
-  if (!ground ||
+  if (!ground || geometry.find_overlap(core_capsule, walked.position) ||
       get_distance(walked.position, {position.x, position.y, walked.position.z}) > 2 * body_radius)
     return false;
   allow_launch(walked, ground->height, jump_speed_mps);
@@ -135,8 +142,10 @@ Violation validate_report(const LocalGeometry& geometry, const ReportLimits& lim
       -offset.z > ReportLimits{max_fall_speed_mps, limits.step_duration}.get_max_allowance()) {
     return Violation::too_fast;
   }
-  if (geometry.cast_ray(position + Vector3{0, 0, step_height},
-                        position + Vector3{0, 0, max_sink_depth}))
+  // A core that is leaving one surface is not tested against the others, so its axis is.
+  if (crosses_axis(geometry, position, step_height) ||
+      (crosses_axis(geometry, position, core_capsule.upper_height) &&
+       !crosses_axis(geometry, state.position, core_capsule.upper_height)))
     return Violation::obstructed;
   const Violation violation = check_passage(
       geometry, state.position, limits.can_fly ? position.z : state.max_height, position);

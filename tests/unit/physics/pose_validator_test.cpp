@@ -94,6 +94,25 @@ TEST_F(PoseValidatorTest, NoSequenceOfReportsClimbsAWallOrASteepSlope) {
   }
 }
 
+TEST_F(PoseValidatorTest, NeitherReportsNorMovesPushTheAxisIntoAWall) {
+  add_profile({{-50, 10}, {0, 10}, {0, 20}});
+  restart_at(make_position(-0.5, 0, 10));
+  ASSERT_EQ(report_position(make_position(-0.1, 0, 10)), Violation::none);
+  EXPECT_EQ(report_position(make_position(-0.05, 0, 10)), Violation::obstructed);
+  const Body body =
+      step_body(get_geometry(), {state_.position}, {make_position(0.07, 0, 0)}, step_duration);
+  EXPECT_LE(body.position.x, state_.position.x);
+}
+
+TEST_F(PoseValidatorTest, BodyThatATeleportHasPutBesideAWallPassesNoFloor) {
+  add_profile({{-50, 10}, {0, 10}, {0, 20}});
+  for (const double depth_m : {0.3, 0.57, 0.76, 0.9, 1.2}) {
+    restart_at(make_position(-0.05, 0, 10));
+    EXPECT_EQ(report_position(make_position(-0.05, 0, 10 - depth_m)), Violation::obstructed);
+  }
+  EXPECT_EQ(report_position(make_position(-0.3, 0, 10)), Violation::none);
+}
+
 TEST_F(PoseValidatorTest, NoSequenceOfReportsLeavesAClosedRoom) {
   const level::Bounds room{make_position(-2, -2, 10), make_position(2, 2, 12.2)};
   add_box(room.min, room.max);
