@@ -2,6 +2,7 @@
 
 #include "protocol/codec/conversions.h"
 #include "tools/scenario/scripted_trade.h"
+#include "tools/world/generated_level.h"
 
 namespace nimbara::bench {
 
@@ -108,9 +109,10 @@ ObjectId get_spent_item(const proto::Action& action) {
   }
 }
 
-proto::Action make_teleport(Point destination) {
+proto::Action make_teleport(const Scenario& scenario, Point destination) {
   proto::Action action;
-  *action.mutable_teleport() = to_proto(Pose{.position = to_position(destination)});
+  *action.mutable_teleport() =
+      to_proto(Pose{.position = find_ground_position(scenario.city, destination)});
   return action;
 }
 

@@ -23,7 +23,7 @@ namespace nimbara::bench {
 // Returns the item of the actor that `action` would move or delete, or 0.
 [[nodiscard]] ObjectId get_spent_item(const proto::Action& action);
 
-[[nodiscard]] proto::Action make_teleport(Point destination);
+[[nodiscard]] proto::Action make_teleport(const Scenario& scenario, Point destination);
 [[nodiscard]] proto::Action make_dismount();
 [[nodiscard]] proto::Action make_release();
 // Returns an action without a type.

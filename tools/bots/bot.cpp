@@ -274,7 +274,8 @@ void Bot::send_move(Instant scheduled_time) {
     const MovementCommand command = planner_.plan_move(
         time_s, player_.get_position(), 1 / cohort_.move_input_hz, max_speed_mm_per_s / 1'000.0);
     if (command.teleport_destination) {
-      player_.send_action(make_teleport(*command.teleport_destination), scheduled_time);
+      player_.send_action(make_teleport(context_.get_scenario(), *command.teleport_destination),
+                          scheduled_time);
     }
     velocity_mps = command.velocity_mps;
   }

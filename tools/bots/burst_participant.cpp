@@ -123,7 +123,8 @@ std::optional<proto::Action> BurstParticipant::get_preparation() const {
     // Beside the target, which may be a door.
     const double offset_m = std::min(DoorMap::clearance_m, max_distance_m / 2);
     const Point side = context_.workload.get_zones().clamp_to_city(*point + Point{offset_m, 0});
-    return make_teleport(doors.has_door_between(side, *point) ? *point : side);
+    return make_teleport(context_.get_scenario(),
+                         doors.has_door_between(side, *point) ? *point : side);
   }
   if (needs_own_item(burst_.action) && player.list_available_items().empty()) {
     return make_item_creation(std::llround(context_.get_scenario().inventory.price_range.min));

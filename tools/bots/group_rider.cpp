@@ -169,7 +169,7 @@ std::optional<proto::Action> GroupRider::get_boarding_action() const {
           context_.get_scenario().city.interaction_radius_m ||
       workload.get_doors().has_door_between(player.get_position(), position)) {
     if (!needs_privilege(context_.get_scenario(), seat_)) return std::nullopt;
-    return make_teleport(position);
+    return make_teleport(context_.get_scenario(), position);
   }
   // The first rider to board steers.
   if (!vehicle || (vehicle->rider_count == 0 && seat_.seat_index > 0)) return std::nullopt;

@@ -7,6 +7,7 @@
 #include "tools/bots/actions.h"
 #include "tools/bots/movement_planner.h"
 #include "tools/scenario/object_counts.h"
+#include "tools/world/generated_level.h"
 #include "tools/world/npc_routes.h"
 
 namespace nimbara::bench {
@@ -164,12 +165,13 @@ void NpcDirector::plan_oscillation(Npc& npc, double time_s) {
 }
 
 void NpcDirector::add_waypoint(Npc& npc, Point point) const {
-  *npc.route.add_waypoints() =
-      to_proto(to_position(context_.workload.get_zones().clamp_to_city(point)));
+  *npc.route.add_waypoints() = to_proto(find_ground_position(
+      context_.get_scenario().city, context_.workload.get_zones().clamp_to_city(point)));
 }
 
 void NpcDirector::queue_teleport(const Npc& npc, Point destination) {
-  actions_.emplace_back(make_teleport(destination)).set_target(to_number(npc.id));
+  actions_.emplace_back(make_teleport(context_.get_scenario(), destination))
+      .set_target(to_number(npc.id));
 }
 
 void NpcDirector::queue_route(const Npc& npc) {

@@ -3,6 +3,7 @@
 #include "game/transaction/objects.h"
 #include "protocol/codec/conversions.h"
 #include "tools/bots/actions.h"
+#include "tools/world/generated_level.h"
 #include "tools/world/npc_routes.h"
 
 namespace nimbara::bench {
@@ -56,7 +57,8 @@ std::optional<proto::Action> ChurnActions::make_input(const Stream& stream) {
   proto::Action::CreateObject& creation = *action.mutable_create_object();
   creation.set_kind(kind);
   const Point position = context_.workload.get_zones().draw_point(std::nullopt, random_);
-  *creation.mutable_pose() = to_proto(Pose{.position = to_position(position)});
+  *creation.mutable_pose() =
+      to_proto(Pose{.position = find_ground_position(context_.get_scenario().city, position)});
   if (game::is_npc(kind)) {
     *creation.mutable_route() =
         make_wandering_route(std::nullopt, get_default_speed_mps(kind), random_);

@@ -8,6 +8,7 @@
 #include "level/glb_writer.h"
 #include "level/level_codec.h"
 #include "protocol/codec/conversions.h"
+#include "tools/scenario/points.h"
 
 namespace nimbara::bench {
 namespace {
@@ -97,6 +98,11 @@ void add_level(const std::vector<level::Triangle>& triangles, proto::CreateWorld
   *level.mutable_model() = assets::split_asset(level::write_glb(meshes), chunks);
   *level.mutable_collision() = assets::split_asset(level::encode_triangles(triangles), chunks);
   for (const auto& [hash, chunk] : chunks) world.add_asset_chunks(*chunk);
+}
+
+Vector3 find_ground_position(const City& city, Point point) {
+  return city.level_triangle_count > 0 ? make_ground_position(point.x, point.y)
+                                       : to_position(point);
 }
 
 void add_generated_level(int triangle_count, proto::CreateWorld& world) {
