@@ -187,9 +187,9 @@ class CombatCity {
     proto::CreateWorld world = builder.get_world();
     // It wanders on the hill, and across a district border.
     proto::Route route;
-    route.set_speed_mm_per_s(8'000);
-    route.set_wander_radius(to_quanta(60));
-    *route.mutable_wander_center() = to_proto(make_position(70, 170));
+    route.set_speed_mm_per_s(12'000);
+    route.set_wander_radius(to_quanta(50));
+    *route.mutable_wander_center() = to_proto(make_position(90, 160, 12));
     *world.add_objects() =
         game::make_npc(proto::KIND_NPC_PEDESTRIAN, ObjectId(world.objects_size() + 1),
                        {.position = make_position(60, 196, 12)}, route);
