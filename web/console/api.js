@@ -86,6 +86,14 @@ export async function fetchSnapshot() {
   return (await sendRequest("snapshot")).arrayBuffer();
 }
 
+/**
+ * @param {number} instance
+ * @returns {Promise<ArrayBuffer>}
+ */
+export async function fetchRelief(instance) {
+  return (await sendRequest(`level?instance=${instance}`)).arrayBuffer();
+}
+
 export async function postOperation(endpoint, values, idempotencyKey) {
   const headers = { "Content-Type": "application/json", "Idempotency-Key": idempotencyKey };
   return readJson(await sendRequest(endpoint, { method: "POST", headers, body: JSON.stringify(values) }));

@@ -1,6 +1,6 @@
 // The live map, with the latest events. A click offers what can be done at that position.
 
-import { animateFrames, fetchJson, fetchSnapshot, pollServer, session } from "./api.js";
+import { animateFrames, fetchJson, fetchRelief, fetchSnapshot, pollServer, session } from "./api.js";
 import { bindContent, createButton, createElement, createFacts, setChildren } from "./dom.js";
 import { createEntryItem } from "./entries.js";
 import { followEvents } from "./event_feed.js";
@@ -32,7 +32,7 @@ export function showMapPage(main, _values, signal) {
       createButton("Whole city", () => view.fitCity()))),
     createElement("aside", totals, createElement("h2", "Latest events"), events)));
 
-  const view = new LiveView(canvas);
+  const view = new LiveView(canvas, fetchRelief);
   const showTotals = bindContent(totals, createFacts);
   pollServer(signal, pollIntervalMs, async () => {
     view.addSnapshot(await fetchSnapshot());

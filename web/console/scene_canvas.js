@@ -1,6 +1,8 @@
 // A close view of one location, for spectating and replays. Lengths are in metres.
 
+import { fetchRelief } from "./api.js";
 import { Camera } from "./map/camera.js";
+import { drawLevel } from "./map/level_layer.js";
 import { quantaPerMeter } from "./map/snapshot.js";
 
 const maxCaptionCount = 80;
@@ -104,6 +106,7 @@ export class SceneCanvas {
     const step = gridStep * scale;
     for (let x = originX % step; step > 12 && x < clientWidth; x += step) this.#strokeLine([[x, 0], [x, clientHeight]], "#151d2e", 1);
     for (let y = originY % step; step > 12 && y < clientHeight; y += step) this.#strokeLine([[0, y], [clientWidth, y]], "#151d2e", 1);
+    drawLevel(context, this.camera, this.#world, center.instance, fetchRelief);
     context.fillStyle = "#1d2638";
     for (const { instance, footprint } of this.#world.buildings) {
       if (instance === center.instance) context.fillRect(...this.camera.projectArea(footprint, this.#world.bounds));

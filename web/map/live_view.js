@@ -16,9 +16,9 @@ export class LiveView {
   #worldVersion;
   #appliedIndexes = []; // By shard, as of its last answer.
 
-  constructor(canvas) {
+  constructor(canvas, fetchRelief) {
     this.camera = new Camera(canvas);
-    this.#renderer = new Renderer(canvas, this.camera);
+    this.#renderer = new Renderer(canvas, this.camera, fetchRelief);
   }
 
   // Calls `fetchWorld` if the latest snapshot has another version of the world than the drawn one.

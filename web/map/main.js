@@ -5,7 +5,7 @@ import { updatePanel } from "./panel.js";
 import { describeMissingShards } from "./snapshot.js";
 
 const notice = document.getElementById("notice");
-const view = new LiveView(document.getElementById("map"));
+const view = new LiveView(document.getElementById("map"), async () => (await fetchResource("level")).arrayBuffer());
 
 async function fetchResource(path) {
   const response = await fetch(path, { signal: AbortSignal.timeout(5000) });

@@ -1,6 +1,7 @@
-// Draws one frame: ground, buildings, partitions, objects, recent events and labels.
+// Draws one frame: ground, level, buildings, partitions, objects, recent events and labels.
 
 import { getSessionColor } from "./colors.js";
+import { drawLevel } from "./level_layer.js";
 import { ObjectLayer } from "./object_layer.js";
 import { formatClockRate, getClockRate, isDilated, isFailure } from "./snapshot.js";
 
@@ -11,10 +12,12 @@ export class Renderer {
   #canvas;
   #context;
   #camera;
+  #fetchRelief;
   #objects = new ObjectLayer();
   #highlights = [];
 
-  constructor(canvas, camera) {
+  constructor(canvas, camera, fetchRelief) {
+    this.#fetchRelief = fetchRelief;
     this.#canvas = canvas;
     this.#context = canvas.getContext("2d");
     this.#camera = camera;
@@ -58,6 +61,7 @@ export class Renderer {
     const context = this.#context;
     context.fillStyle = "#0e1420";
     context.fillRect(...project(world.bounds));
+    drawLevel(context, this.#camera, world, 0, this.#fetchRelief);
     context.fillStyle = "#1d2638";
     for (const building of world.buildings) {
       if (building.instance === 0) context.fillRect(...project(building.footprint));

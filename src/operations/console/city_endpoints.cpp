@@ -31,15 +31,23 @@ HttpResponse describe_world(Backend& backend, const ApiRequest& /*request*/) {
   proto::WorldDefinition geometry;
   *geometry.mutable_bounds() = definition.bounds();
   geometry.mutable_buildings()->Swap(definition.mutable_buildings());
+  for (const proto::Level& level : definition.levels())
+    *geometry.add_levels() = identify_level(level);
   json world = json::parse(nimbara::format_json(geometry));
   return make_json_response({{"name", content.name()},
                              {"bounds", world["bounds"]},
                              {"buildings", world["buildings"]},
+                             {"levels", world["levels"]},
                              {"types", types}});
 }
 
 HttpResponse fetch_snapshot(Backend& backend, const ApiRequest& /*request*/) {
   return backend.administrator.fetch_map_snapshot();
+}
+
+HttpResponse fetch_relief(Backend& backend, const ApiRequest& request) {
+  return backend.administrator.fetch_relief(
+      InstanceId{request.arguments["instance"].get<std::uint32_t>()});
 }
 
 HttpResponse list_players(Backend& backend, const ApiRequest& /*request*/) {
@@ -150,8 +158,14 @@ std::vector<Endpoint> list_city_endpoints() {
   using enum StaffRole;
   const Parameter object = make_object_name("object", "The player or object");
   return {
-      {"world", page_data, viewer, "The bounds, buildings and types", {}, describe_world},
+      {"world", page_data, viewer, "The bounds, buildings, levels and types", {}, describe_world},
       {"snapshot", page_data, viewer, "The live map's binary snapshot", {}, fetch_snapshot},
+      {"level",
+       page_data,
+       viewer,
+       "The binary top view of a level",
+       {make_instance()},
+       fetch_relief},
       {"summaries",
        page_data,
        viewer,

@@ -29,9 +29,16 @@ std::optional<ShardId> find_node_shard(const CityStatus& statuses, const std::st
 }  // namespace
 
 LogAdministrator::LogAdministrator(net::Credentials credentials, const CityReader& city)
-    : credentials_(std::move(credentials)), city_(&city), map_site_([this] {
-        return merge_statuses(send_status_request(map_connection_, /*includes_objects=*/true));
-      }) {}
+    : credentials_(std::move(credentials)),
+      city_(&city),
+      map_site_(
+          [this] {
+            return merge_statuses(send_status_request(map_connection_, /*includes_objects=*/true));
+          },
+          [this](const proto::ToReplica& request) {
+            return map_connection_.client->get_client(ShardId{}).send_request(request,
+                                                                              status_timeout);
+          }) {}
 
 CityStatus LogAdministrator::send_status_request(Connection& connection,
                                                  bool includes_objects) const {
@@ -61,6 +68,17 @@ HttpResponse LogAdministrator::fetch_map_snapshot() {
   HttpResponse response = map_site_.handle_request("/snapshot", request_time);
   if (response.status_code != HttpResponse().status_code) {
     throw ApiError(ErrorStatus::unavailable, "the log has no reachable leader");
+  }
+  return response;
+}
+
+HttpResponse LogAdministrator::fetch_relief(InstanceId instance) {
+  const Instant request_time = Instant::clock::now();
+  const std::lock_guard lock(map_connection_.mutex);
+  HttpResponse response = map_site_.serve_relief(instance, request_time);
+  if (response.status_code != HttpResponse().status_code) {
+    throw ApiError(response.status_code == 404 ? ErrorStatus::not_found : ErrorStatus::unavailable,
+                   response.body.substr(0, response.body.find('\n')));
   }
   return response;
 }

@@ -16,6 +16,7 @@ class LogAdministrator {
 
   [[nodiscard]] CityStatus fetch_statuses();
   [[nodiscard]] HttpResponse fetch_map_snapshot();
+  [[nodiscard]] HttpResponse fetch_relief(InstanceId instance);
   // Returns the reply of the leader that has the node, or else an empty one; no value if a leader
   // that may have it did not answer, or if the node did not confirm.
   [[nodiscard]] std::optional<proto::DrainNode> drain_node(const std::string& node_name);

@@ -1,4 +1,4 @@
-nimbara_add_library(map nimbara_http nimbara_launcher nlohmann_json::nlohmann_json)
+nimbara_add_library(map nimbara_http nimbara_launcher nimbara_level nlohmann_json::nlohmann_json)
 
 set(play_directory ${CMAKE_SOURCE_DIR}/web/play)
 set(play_bundle ${CMAKE_CURRENT_BINARY_DIR}/play/main.js)

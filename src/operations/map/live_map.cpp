@@ -16,11 +16,15 @@ std::optional<PlaySite> make_play_site(const std::string& listen_address,
 LiveMap::LiveMap(const std::string& listen_address, const ShardAddresses& shard_addresses,
                  const net::Credentials& administrator_credentials, std::optional<LocalDemo> demo)
     : client_(shard_addresses, administrator_credentials),
-      site_([this] {
-        proto::StatusRequest request;
-        request.set_includes_objects(true);
-        return merge_statuses(client_.fetch_statuses(request, status_timeout));
-      }),
+      site_(
+          [this] {
+            proto::StatusRequest request;
+            request.set_includes_objects(true);
+            return merge_statuses(client_.fetch_statuses(request, status_timeout));
+          },
+          [this](const proto::ToReplica& request) {
+            return client_.get_client(ShardId{}).send_request(request, status_timeout);
+          }),
       play_site_(make_play_site(listen_address, std::move(demo), site_)),
       server_(listen_address,
               [this](const HttpRequest& request) { return route_request(request); }) {}

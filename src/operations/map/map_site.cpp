@@ -2,10 +2,14 @@
 
 #include <google/protobuf/util/json_util.h>
 
+#include <algorithm>
 #include <bit>
 
+#include "assets/asset.h"
 #include "core/geometry.h"
+#include "level/level_codec.h"
 #include "operations/map/assets.h"
+#include "operations/map/relief.h"
 
 namespace nimbara {
 namespace {
@@ -47,6 +51,9 @@ proto::WorldDefinition extract_drawn_fields(const proto::WorldDefinition& defini
     if (building.instance() == 0)
       *drawn.add_buildings()->mutable_footprint() = building.footprint();
   }
+  for (const proto::Level& level : definition.levels()) {
+    if (level.instance() == 0) *drawn.add_levels() = identify_level(level);
+  }
   return drawn;
 }
 
@@ -62,6 +69,13 @@ std::string format_json(const google::protobuf::Message& message) {
   return json;
 }
 
+proto::Level identify_level(const proto::Level& level) {
+  proto::Level identity;
+  identity.set_instance(level.instance());
+  identity.mutable_collision()->set_hash(level.collision().hash());
+  return identity;
+}
+
 const std::optional<proto::Status>& MapSite::get_status(Instant now) {
   if (now >= expiry_time_) {
     expiry_time_ = now + status_lifetime;
@@ -71,7 +85,35 @@ const std::optional<proto::Status>& MapSite::get_status(Instant now) {
   return status_;
 }
 
+HttpResponse MapSite::serve_relief(InstanceId instance, Instant now) {
+  const std::optional<proto::Status>& status = get_status(now);
+  if (!status) return {.status_code = 503, .body = "the log has no reachable leader\n"};
+  const auto& levels = status->definition().levels();
+  std::erase_if(reliefs_, [&](const auto& entry) {
+    return std::ranges::none_of(
+        levels, [&](const proto::Level& level) { return level.collision().hash() == entry.first; });
+  });
+  const auto level = std::ranges::find(levels, to_number(instance), &proto::Level::instance);
+  if (level == levels.end()) return {.status_code = 404, .body = "the instance has no level\n"};
+  const proto::Asset& asset = level->collision();
+  if (!reliefs_.contains(asset.hash())) {
+    assets::ChunkMap chunks;
+    for (const std::string& hash : asset.chunk_hashes()) {
+      proto::ToReplica request;
+      request.mutable_chunk_request()->set_hash(hash);
+      const std::optional<proto::FromReplica> reply = send_request_(request);
+      if (!reply || reply->chunk_reply().data().empty())
+        return {.status_code = 503, .body = "shard 0 has not sent the level\n"};
+      assets::insert_chunk(reply->chunk_reply().data(), chunks);
+    }
+    reliefs_[asset.hash()] =
+        render_relief(level::decode_triangles(assets::assemble_asset(asset, chunks)));
+  }
+  return {200, "application/octet-stream", reliefs_[asset.hash()]};
+}
+
 HttpResponse MapSite::handle_request(std::string_view path, Instant now) {
+  if (path == "/level") return serve_relief(InstanceId{}, now);
   if (path != "/snapshot" && path != "/world") return serve_asset("map", path);
   const std::optional<proto::Status>& status = get_status(now);
   if (!status) return {.status_code = 503, .body = "the log has no reachable leader\n"};

@@ -4,7 +4,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "assets/asset.h"
 #include "core/geometry.h"
+#include "level/level_codec.h"
 
 namespace nimbara {
 namespace {
@@ -21,10 +23,18 @@ class MapSiteTest : public testing::Test {
  protected:
   std::optional<proto::Status> status_ = proto::Status{};
   int fetch_count_ = 0;
+  assets::ChunkMap chunks_;
   MapSite site_{[this] {
-    ++fetch_count_;
-    return status_;
-  }};
+                  ++fetch_count_;
+                  return status_;
+                },
+                [this](const proto::ToReplica& request) {
+                  proto::FromReplica reply;
+                  const auto chunk =
+                      chunks_.find(assets::decode_hash(request.chunk_request().hash()));
+                  if (chunk != chunks_.end()) reply.mutable_chunk_reply()->set_data(*chunk->second);
+                  return reply;
+                }};
   Instant now_;
 };
 
@@ -56,6 +66,34 @@ TEST_F(MapSiteTest, ServesOnlyTheDrawnFieldsOfTheWorld) {
   definition.add_buildings()->set_instance(2);
 
   EXPECT_EQ(site_.handle_request("/world", now_).body, expected_json);
+}
+
+TEST_F(MapSiteTest, RendersEachLevelOnceWithItsHigherSurfacesBrighter) {
+  EXPECT_EQ(site_.handle_request("/level", now_).status_code, 404U);
+  constexpr std::int32_t meter = quanta_per_meter;
+  // The ground covers the south half, and a tower the north-west quarter.
+  std::vector<level::Triangle> triangles;
+  level::append_box_triangles({{0, 0, -meter}, {8 * meter, 4 * meter, 0}}, triangles);
+  level::append_box_triangles({{0, 4 * meter, 0}, {4 * meter, 8 * meter, 9 * meter}}, triangles);
+  assets::ChunkMap chunks;
+  *status_->mutable_definition()->add_levels()->mutable_collision() =
+      assets::split_asset(level::encode_triangles(triangles), chunks);
+  EXPECT_EQ(site_.handle_request("/level", now_ + 1s).status_code, 503U);
+  chunks_ = chunks;
+  const std::string image = site_.handle_request("/level", now_ + 1s).body;
+  chunks_.clear();
+  EXPECT_EQ(site_.handle_request("/level", now_ + 2s).body, image);
+
+  std::string_view bytes = image;
+  for (const std::int32_t expected : {0, 0, 8 * meter, 8 * meter, 64, 64})
+    EXPECT_EQ(take_number<std::int32_t>(bytes), expected);
+  ASSERT_EQ(bytes.size(), 64U * 64);
+  const auto get_brightness = [&](std::size_t column, std::size_t row) {
+    return static_cast<std::uint8_t>(bytes[64 * row + column]);
+  };
+  EXPECT_EQ(get_brightness(48, 16), 0);
+  EXPECT_GT(get_brightness(16, 48), 0);
+  EXPECT_GT(get_brightness(16, 16), get_brightness(16, 48));
 }
 
 TEST_F(MapSiteTest, EncodesStatusAndColumns) {

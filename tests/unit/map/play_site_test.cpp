@@ -23,7 +23,7 @@ class PlaySiteTest : public testing::Test {
 
   proto::Status status_;
   std::vector<std::string> killed_nodes_;
-  MapSite map_site_{[this] { return status_; }};
+  MapSite map_site_{[this] { return status_; }, {}};
   PlaySite site_{{.gateway_addresses = {"ws://127.0.0.1:1"},
                   .issue_token = [](const std::string& account) { return "token of " + account; },
                   .kill_node =
