@@ -17,6 +17,7 @@ import { Offers } from "./offers.js";
 import { Panels } from "./panels.js";
 import { Avatar } from "./physics/avatar.js";
 import { startPointerAnchor } from "./pointer_anchor.js";
+import { StanceControls } from "./stance.js";
 import { startWeaponControls } from "./weapons.js";
 
 const PANEL_INTERVAL_MS = 50;
@@ -41,7 +42,7 @@ function runPage(client: Client, levelLoader: LevelLoader, loginEvents: readonly
   const actionSender = new ActionSender(availability);
   const offers = new Offers(client, actionSender);
   const interactions = new Interactions(client, avatar, actionSender, offers);
-  startWeaponControls(client, avatar, scene, actionSender);
+  startWeaponControls(client, avatar, scene, actionSender, new StanceControls(client, avatar));
   startPointerAnchor();
   startFocusHandling();
   const panels = new Panels(client, actionSender);

@@ -7,6 +7,7 @@ import { getElement } from "./dom.js";
 import type { Scene } from "./graphics/scene.js";
 import { addShortcutListener } from "./keyboard.js";
 import type { Avatar } from "./physics/avatar.js";
+import type { StanceControls } from "./stance.js";
 
 const MUZZLE_OFFSET = new Vector3(0, 0, 1.4);
 
@@ -14,7 +15,7 @@ export function findWeapon({ privateState }: Client): Item | undefined {
   return privateState.inventory.find(({ weaponDamage }) => weaponDamage > 0);
 }
 
-export function startWeaponControls(client: Client, avatar: Avatar, scene: Scene, actionSender: ActionSender): void {
+export function startWeaponControls(client: Client, avatar: Avatar, scene: Scene, actionSender: ActionSender, stanceControls: StanceControls): void {
   let pointer: Point | undefined;
   let readyTime = 0;
   const fireWeapon = () => {
@@ -26,6 +27,7 @@ export function startWeaponControls(client: Client, avatar: Avatar, scene: Scene
     const { position, figure } = scene.findAimPoint(pointer ?? { x: innerWidth / 2, y: innerHeight / 2 });
     const direction = position.sub(origin);
     avatar.setHeading(Math.atan2(direction.y, direction.x));
+    stanceControls.startAiming(Math.atan2(direction.z, Math.hypot(direction.x, direction.y)));
     scene.showTracer(origin, direction.clone().clampLength(0, weapon.weaponRange).add(origin));
     // The server rewinds the target to its displayed pose.
     const hit = figure && { target: figure.object, targetPosition: figure.pose };

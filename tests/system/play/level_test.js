@@ -7,7 +7,7 @@ import { test } from "node:test";
 import { Client, getDistance } from "@nimbara/client";
 import { EXECUTABLE, waitUntil } from "../typescript/local_city.js";
 import { driveAlongWaypoints } from "./autopilot.js";
-import { PlayerPage, runInCity, TIMEOUT_MS } from "./player_page.js";
+import { isOwnShirt, PlayerPage, runInCity, TIMEOUT_MS } from "./player_page.js";
 
 const STOREY_HEIGHT = 3.5;
 
@@ -117,6 +117,13 @@ await test("docs/guides/blender.md leads from an export to walking, and a player
       await player.page.mouse.click(480, 230, { button: "right" });
       await waitUntil("the shot has hit", () => observer.self.health === 70);
 
+      // The page draws a saved posture, so the own figure stands for any other.
+      const findShirtRow = async () => (await player.readPixelColumn()).findIndex(isOwnShirt);
+      const standingRow = await findShirtRow();
+      await player.pressKey("x");
+      await waitUntil("another client sees the crouch", () => ada.posture.animationState[0] === 1);
+      await waitUntil("the page draws the crouch", async () => (await findShirtRow()) > standingRow + 5, TIMEOUT_MS);
+
       await player.page.keyboard.down("w");
       await waitUntil("the character reports poses", () => ada.velocity.y < 0);
       await observer.actions.teleport({ x: -20, y: 18 }, ada);
@@ -125,6 +132,18 @@ await test("docs/guides/blender.md leads from an export to walking, and a player
     } finally {
       observer.abortSession();
     }
+
+    const mapPage = await browser.newPage({ viewport: { width: 800, height: 600 } });
+    await mapPage.goto(new URL("/", player.page.url()).href);
+    // The terrace is north of the center, and brighter than the ground in the south.
+    const isTerraceDrawn = () => {
+      const canvas = globalThis.document.getElementById("map");
+      const side = Math.min(canvas.width, canvas.height);
+      const readBlue = (offset) => canvas.getContext("2d").getImageData(canvas.width / 2, canvas.height / 2 + offset * side, 1, 1).data[2];
+      return readBlue(-0.22) > readBlue(0.22) + 10;
+    };
+    await waitUntil("the map draws the level", () => mapPage.evaluate(isTerraceDrawn), TIMEOUT_MS);
+    await mapPage.close();
 
     execFileSync(EXECUTABLE, ["generate-level", `${city.directory}/other.glb`]);
     fs.renameSync(`${city.directory}/other.glb`, `${city.directory}/map/city.glb`);

@@ -23,6 +23,14 @@ export async function runInCity(options, play) {
   }
 }
 
+/**
+ * @param {number[]} pixel
+ * @returns {boolean}
+ */
+export function isOwnShirt([red, green, blue]) {
+  return red > 140 && green > 0.78 * red && green < red && blue < 0.5 * red;
+}
+
 export class PlayerPage {
   errors = [];
 
@@ -106,7 +114,7 @@ export class PlayerPage {
   }
 
   waitForOwnFigure() {
-    return this.waitForPixels("the own yellow shirt", ([red, green, blue]) => red > 140 && green > 0.78 * red && green < red && blue < 0.5 * red);
+    return this.waitForPixels("the own yellow shirt", isOwnShirt);
   }
 
   // `angle` is clockwise, in radians.

@@ -4,6 +4,7 @@ import { MathUtils } from "three";
 import { hashId, hashNumbers, OWN_COLOR, selectElement } from "../appearance.js";
 import { getContext } from "../dom.js";
 import type { Avatar } from "../physics/avatar.js";
+import { getStance } from "../stance.js";
 import type { Palette } from "./model_batch.js";
 
 const BRIGHT_COLORS = [0xe5534b, 0xf0883e, 0x2f9e8f, 0x3d7fe0, 0x9b6ddf, 0xe46aa7, 0x4aa84f] as const;
@@ -13,6 +14,9 @@ const HAIR_COLORS = [0x2b2118, 0x4a2f1b, 0x15151a, 0xb5803a, 0x8a3c1c, 0xd8d3c8]
 const TROUSER_COLORS = [0x2f4468, 0x30343f, 0x6b5b45, 0x4a6a94] as const;
 const WHITE_CAR_COLOR = 0xe6e9ef;
 const MAX_SWING_ANGLE = 0.8;
+const HANDS_UP_ANGLE = 2.9;
+const CROUCHING_HEIGHT_SCALE = 0.65;
+const STANCE_RATE = 14; // Per second.
 
 export interface Figure {
   readonly object: WorldObject;
@@ -21,6 +25,9 @@ export interface Figure {
   /** The phase of the limbs, in radians, as is their amplitude. */
   stridePhase: number;
   strideAmplitude: number;
+  /** From hanging, in radians. */
+  armAngle: number;
+  heightScale: number;
 }
 
 export function isPerson({ kind }: WorldObject): boolean {
@@ -62,7 +69,7 @@ export class Figures {
   constructor(client: Client) {
     client.watchObjects((object) => {
       const palette = selectPalette(object, object === client.self);
-      this.#figures.set(object, { object, palette, pose: client.getPose(object), stridePhase: hashId(object.id), strideAmplitude: 0 });
+      this.#figures.set(object, { object, palette, pose: client.getPose(object), stridePhase: hashId(object.id), strideAmplitude: 0, armAngle: 0, heightScale: 1 });
       return () => this.#figures.delete(object);
     });
     const refreshPalette = (object: WorldObject) => {
@@ -82,6 +89,11 @@ export class Figures {
       figure.pose = pose;
       figure.stridePhase += (5 + 1.1 * speed) * elapsed;
       figure.strideAmplitude = MathUtils.damp(figure.strideAmplitude, Math.min(MAX_SWING_ANGLE, 0.33 * Math.sqrt(speed)), 10, elapsed);
+      const { posture } = figure.object;
+      const stance = getStance(posture);
+      const armAngle = stance === "aiming" ? Math.PI / 2 + posture.pitch : stance === "handsUp" ? HANDS_UP_ANGLE : 0;
+      figure.armAngle = MathUtils.damp(figure.armAngle, armAngle, STANCE_RATE, elapsed);
+      figure.heightScale = MathUtils.damp(figure.heightScale, stance === "crouching" ? CROUCHING_HEIGHT_SCALE : 1, STANCE_RATE, elapsed);
     }
     return figures;
   }

@@ -43,7 +43,7 @@ uniform mat3 mapTransform;
 #ifdef IS_MODEL
 attribute vec3 part;
 attribute vec4 palette;
-attribute float swingAngle;
+attribute vec2 limbAngles; // The swing of every limb, and the raise of the arms.
 #endif
 
 void main() {
@@ -54,7 +54,8 @@ void main() {
 #endif
 #ifdef IS_MODEL
   if (part.x >= 0.0) vColor.rgb = vec3((ivec3(palette[int(part.x)]) >> ivec3(16, 8, 0)) & 255) / 255.0;
-  float angle = swingAngle * part.y;
+  float raise = part.z > 1.0 ? limbAngles.y : 0.0; // Only an arm has its joint that high.
+  float angle = limbAngles.x * part.y * max(0.0, 1.0 - raise) + raise;
   mat2 swing = mat2(cos(angle), sin(angle), -sin(angle), cos(angle));
   localPosition.xz = swing * (position.xz - vec2(0, part.z)) + vec2(0, part.z);
   localNormal.xz = swing * normal.xz;

@@ -129,7 +129,8 @@ export class ModelLayer {
     } else if (isPerson(object) && this.#bounds.center.distanceTo(this.#camera.position) > MIN_PERSON_DISTANCE) {
       const transform = this.#setTransform(pose);
       if (object.health === 0) transform.multiply(new Matrix4().makeRotationFromEuler(new Euler(0, -Math.PI / 2, 0)).setPosition(0.9, 0, 0.15));
-      batches[ground ? "person" : "distantPerson"].addInstance(transform, palette, figure.strideAmplitude * Math.sin(figure.stridePhase));
+      else transform.multiply(new Matrix4().makeRotationX(object.posture.roll)).scale(new Vector3(1, 1, figure.heightScale));
+      batches[ground ? "person" : "distantPerson"].addInstance(transform, palette, figure.strideAmplitude * Math.sin(figure.stridePhase), figure.armAngle);
     }
   }
 

@@ -91,6 +91,11 @@ export class Avatar {
     this.#client.move({ x: 0, y: 0 }, heading);
   }
 
+  /** Makes sure that a move follows, which carries the client's posture. */
+  requestMove(): void {
+    if (this.#state === "asleep") this.stopReporting();
+  }
+
   /** Turns a character that is on foot. */
   setHeading(heading: number): void {
     if (findOwnVehicle(this.#client)) return;
