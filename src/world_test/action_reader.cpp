@@ -1,6 +1,9 @@
 #include "world_test/action_reader.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+
+#include <string>
+#include <vector>
 
 namespace nimbara::world_test {
 namespace {
@@ -8,14 +11,23 @@ namespace {
 using google::protobuf::FieldDescriptor;
 using google::protobuf::Message;
 
+std::string format_settable_fields(const google::protobuf::Descriptor& descriptor) {
+  std::vector<std::string> names;
+  for (int index = 0; index < descriptor.field_count(); ++index) {
+    if (!descriptor.field(index)->is_repeated()) names.push_back(descriptor.field(index)->name());
+  }
+  return names.empty() ? "none" : fmt::format("{}", fmt::join(names, ", "));
+}
+
 void read_message(const proto::Value& value, Message& message) {
   if (message.GetDescriptor() == proto::Value::descriptor()) return message.CopyFrom(value);
   const google::protobuf::Reflection& reflection = *message.GetReflection();
   for (const proto::Field& entry : value.table().fields()) {
     const FieldDescriptor* field = message.GetDescriptor()->FindFieldByName(entry.name());
     if (field == nullptr || field->is_repeated()) {
-      throw std::runtime_error(fmt::format("{} has no field '{}' that a test can set",
-                                           message.GetDescriptor()->name(), entry.name()));
+      throw std::runtime_error(fmt::format("the action has no field '{}'; valid fields: {}",
+                                           entry.name(),
+                                           format_settable_fields(*message.GetDescriptor())));
     }
     const proto::Value& element = entry.value();
     const bool is_table =
