@@ -47,7 +47,10 @@ async function sendRequest(
         endSession: (reason, detail) => reject(new SessionEndedError(reason, detail)),
       });
       const detail = `no gateway answered in ${REQUEST_TIMEOUT_MS} ms; the request may have had its effect`;
-      timer = setTimeout(() => reject(new SessionEndedError("login_timeout", detail)), REQUEST_TIMEOUT_MS);
+      timer = setTimeout(
+        () => reject(new SessionEndedError("login_timeout", gateways?.appendSocketError(detail) ?? detail)),
+        REQUEST_TIMEOUT_MS,
+      );
       gateways.checkConnections();
     });
   } finally {

@@ -363,7 +363,7 @@ export class Client extends Emitter<ClientEvents> {
     if (connection && connection === this.#gateways.reassemblingConnection) {
       this.#timer = setTimeout(() => this.#expireLogin(detail, connection), FIRST_FRAME_POLL_INTERVAL_MS);
     } else {
-      this.#endSession("login_timeout", detail);
+      this.#endSession("login_timeout", this.#gateways.appendSocketError(detail));
     }
   }
 

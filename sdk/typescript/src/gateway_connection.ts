@@ -9,7 +9,7 @@ export type Request = NonNullable<MessageInitShape<typeof proto.ToGatewaySchema>
 export interface SocketListener {
   handleConnect(connection: GatewayConnection): void;
   handleMessage(connection: GatewayConnection, data: unknown): void;
-  handleDisconnect(connection: GatewayConnection): void;
+  handleDisconnect(connection: GatewayConnection, errorMessage?: string): void;
 }
 
 // A quarter of the bytes that a gateway leaves unacknowledged by default.
@@ -70,11 +70,13 @@ export class GatewayConnection {
       if (typeof data !== "string") this.#originalByteCount += (data as ArrayBuffer).byteLength;
       this.#deliverMessage(data, byteOffset);
     });
-    for (const type of ["close", "error"] as const) {
-      this.#socket.addEventListener(type, () => {
-        if (!this.#isClosed) listener.handleDisconnect(this);
-      });
-    }
+    const reportDisconnect = (errorMessage?: string) => {
+      if (!this.#isClosed) listener.handleDisconnect(this, errorMessage);
+    };
+    this.#socket.addEventListener("close", () => reportDisconnect());
+    this.#socket.addEventListener("error", (event) =>
+      reportDisconnect(event && "message" in event ? String(event.message) : undefined),
+    );
   }
 
   /** True once the gateway has answered the hello. */

@@ -93,6 +93,7 @@ export class GatewayPair implements SocketListener {
   #nextTrialTime?: number; // Set during a stall.
   #trialEndTime?: number; // Set if the latest candidate is a trial candidate, which needs the log too.
   #isClosed = false;
+  #lastSocketError?: string;
   // Not a secret. The time keeps it unique in a game that seeds Math.random.
   readonly #loginId = (Math.random() * 2 ** 32 + Date.now()) >>> 0;
   #proof?: proto.SessionProof;
@@ -129,6 +130,11 @@ export class GatewayPair implements SocketListener {
     return this.#active?.isReassembling ? this.#active : undefined;
   }
 
+  /** Returns the detail of a timeout with its possible cause, such as an untrusted certificate. */
+  appendSocketError(detail: string): string {
+    return this.#lastSocketError ? `${detail}; last socket error: ${this.#lastSocketError}` : detail;
+  }
+
   /** Sends on the active connection, if there is one. */
   sendRequest(request: Request): void {
     this.#active?.sendRequest(request);
@@ -161,7 +167,8 @@ export class GatewayPair implements SocketListener {
     this.checkConnections();
   }
 
-  handleDisconnect(connection: GatewayConnection): void {
+  handleDisconnect(connection: GatewayConnection, errorMessage?: string): void {
+    if (errorMessage) this.#lastSocketError = `${connection.address}: ${errorMessage}`;
     this.#dropConnection(connection, "the connection ended");
     this.checkConnections();
   }

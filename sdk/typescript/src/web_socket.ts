@@ -1,7 +1,8 @@
 /** The part of the standard WebSocket interface that the client uses. */
 export interface WebSocketLike {
   binaryType: string;
-  addEventListener(type: "open" | "close" | "error", listener: () => void): void;
+  /** In the package `ws`, but not in browsers, the `message` of an error event names its cause. */
+  addEventListener(type: "open" | "close" | "error", listener: (event?: object) => void): void;
   addEventListener(type: "message", listener: (event: { data: unknown }) => void): void;
   send(data: Uint8Array): void;
   close(): void;

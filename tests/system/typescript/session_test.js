@@ -116,6 +116,13 @@ test("the login timeout waits for a first frame that is arriving", async (contex
   await assert.rejects(interrupted.client.ready, { reason: "login_timeout" });
 });
 
+test("a login timeout names the last socket error", async (context) => {
+  const { client, listeners } = startClient(context, { loginTimeoutMs: 1 });
+  listeners.error({ message: "self-signed certificate" });
+
+  await assert.rejects(client.ready, { reason: "login_timeout", detail: /gateway.invalid: self-signed certificate/ });
+});
+
 test("a gateway that the browser refuses is skipped, or named if there is no other", async (context) => {
   context.mock.method(Math, "random", () => 0);
   const { listeners } = startClient(context, { gateways: [INSECURE_ADDRESS, ADDRESS] });
