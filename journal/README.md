@@ -150,6 +150,7 @@ The [manual](../docs) describes the present.
 ## Testing and the source tree
 
 - [Source layout](source-layout.md)
+- [Testing the manual with a new reader](manual.md)
 - [What CI runs, and how long it takes](continuous-integration.md)
 - [The whole-system simulator](deterministic-simulator.md)
 - [Simulating several shards](simulating-districts.md)
