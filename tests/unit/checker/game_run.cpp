@@ -114,9 +114,20 @@ proto::DumpEntry& GameRun::add_entry() {
   return entry;
 }
 
+proto::Batch& GameRun::add_batch() {
+  proto::SessionRecord& record = *add_entry().mutable_record()->mutable_session_record();
+  record.set_session(to_number(writer_.session));
+  record.set_sequence(++sequence_);
+  proto::Batch& batch = *record.mutable_batch();
+  batch.mutable_header()->set_partition(map_version_);
+  batch.mutable_header()->set_tick(step_);
+  batch.mutable_header()->set_slot(step_);
+  return batch;
+}
+
 proto::Transaction& GameRun::run_action(ObjectId actor, ObjectId target, const std::string& text,
                                         proto::ResultCode refusal) {
-  const Instant time = get_step_time(++step_);
+  const Instant time = get_step_time(++step_ + dilation_step_count_);
   ClientHistory& client = get_client(actor);
   const std::uint64_t sequence = client.actions.size() + 1;
   const std::string arguments = game::make_action(target, text).SerializeAsString();
@@ -136,16 +147,15 @@ proto::Transaction& GameRun::run_action(ObjectId actor, ObjectId target, const s
   transaction.get_record().set_arguments(arguments);
   transaction.record_result(result, sequence - 1);
   writer_.last_counter = transaction.get_editor().get_last_counter();
-  client.actions.push_back({sequence, time - 20ms, time - 20ms, arguments});
+  const Instant send_time = get_step_time(step_) - 20ms;
+  client.actions.push_back({sequence, send_time, send_time, arguments});
   client.results.push_back({sequence, time + 5ms, result.code(), ObjectId{result.object()}});
 
-  proto::SessionRecord& record = *add_entry().mutable_record()->mutable_session_record();
-  record.set_session(to_number(writer_.session));
-  record.set_sequence(++sequence_);
-  proto::Batch& batch = *record.mutable_batch();
-  batch.mutable_header()->set_partition(map_version_);
-  batch.mutable_header()->set_tick(step_);
-  batch.mutable_header()->set_slot(step_);
+  if (dilation_step_count_ > 0) {
+    step_ += std::exchange(dilation_step_count_, 0);
+    add_batch().mutable_header()->set_type(proto::BATCH_EARLY_STEP);
+  }
+  proto::Batch& batch = add_batch();
   for (std::uint64_t id = 1; id <= to_number(locked_container_id); ++id) {
     proto::Fence& fence = *batch.add_fences();
     fence.set_object(id);

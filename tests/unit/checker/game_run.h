@@ -35,6 +35,9 @@ class GameRun {
   void repeat_grant(ObjectId root);
   // Later batches come from a new partition of the same session and area.
   void replace_partition();
+  // The next action runs now, and its batch is `step_count` slots later than otherwise. An early
+  // step of that slot overtakes it.
+  void dilate_next_step(int step_count) { dilation_step_count_ = step_count; }
   // The next action has a new term, and is `step_count` slots later than otherwise.
   void change_leader(int step_count) {
     ++term_;
@@ -53,12 +56,14 @@ class GameRun {
 
  private:
   proto::DumpEntry& add_entry();
+  proto::Batch& add_batch();
   [[nodiscard]] std::vector<DumpStream> make_dumps() const;
 
   std::deque<proto::DumpEntry> log_;
   ObjectStore store_;
   Writer writer_{ShardId{}, SessionId{2}, PartitionId{1}, 0};
   int step_ = 0;
+  int dilation_step_count_ = 0;
   std::uint32_t map_version_ = 1;  // Also the id of its one partition.
   std::uint64_t term_ = 0;
   std::uint64_t sequence_ = 0;

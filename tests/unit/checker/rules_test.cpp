@@ -192,6 +192,17 @@ TEST(RulesTest, AcceptsTheWorldTimeOfTheLastRecordOnlyJustAfterALeaderChange) {
   }
 }
 
+TEST(RulesTest, AcceptsTheWorldTimeOfAnActionThatAnEarlyStepOvertook) {
+  for (const auto& [attack_count, violation_count] : {std::pair{2, 0}, std::pair{0, 1}}) {
+    GameRun run;
+    for (int count = 0; count < attack_count; ++count)
+      run.run_action(actor_id, neighbor_id, "attack { item: 10 }");
+    run.dilate_next_step(/*step_count=*/20);
+    run.run_action(actor_id, neighbor_id, "attack { item: 10 }", RESULT_RATE_LIMITED);
+    EXPECT_THAT(run.list_safety_violations(), testing::SizeIs(violation_count)) << attack_count;
+  }
+}
+
 TEST(RulesTest, DetectsWrongUnitCount) {
   GameRun run;
   proto::Transaction& gift = run.run_action(actor_id, neighbor_id, "give { item: 8 quantity: 2 }");

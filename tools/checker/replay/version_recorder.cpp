@@ -29,9 +29,11 @@ void VersionRecorder::begin_batch(const proto::BatchHeader& header, SessionId se
                                      .session = session,
                                      .partition = partition});
   state_.slot = header.slot();
-  state_.previous_slot = std::exchange(partition_slots_[partition], state_.slot);
   state_.previous_step = no_batch;
   const bool is_early = header.type() == proto::BATCH_EARLY_STEP;
+  state_.previous_slot = partition_slots_[partition];
+  // An early step overtakes the actions that the node has collected for its next batch.
+  if (!is_early) partition_slots_[partition] = state_.slot;
   if (header.type() == proto::BATCH_STEP || is_early) {
     std::vector<BatchNumber>& steps =
         is_early ? early_steps_[partition] : state_.timeline.partition_steps[partition];
