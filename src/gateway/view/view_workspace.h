@@ -23,8 +23,7 @@ struct ViewWorkspace {
     divided_links = collect_divided_links(world);
     departed_roots = world.get_mirror().get_locator().list_departed_roots();
     std::erase_if(departed_roots, [&](ObjectIndex index) {
-      const Tile* tile = world.get_tiles().get_location(index).tile;
-      return tile == nullptr || tile->view_count == 0;
+      return world.get_tiles().get_location(index).tile == nullptr;
     });
     group_frame_numbers.resize(world.get_groups().get_number_limit());
   }
@@ -35,7 +34,7 @@ struct ViewWorkspace {
   PostureTable postures{world};
   std::uint32_t period = 0;  // The period of the latest changes.
   std::vector<DividedLink> divided_links;
-  std::vector<ObjectIndex> departed_roots;  // Without a source, and in the tile of some view.
+  std::vector<ObjectIndex> departed_roots;  // Visible, and without a source.
 
   // The number of the frame that is being written.
   std::uint64_t frame_number = 0;

@@ -83,6 +83,16 @@ TEST_P(OutdatedCopyTest, CopyDoesNotEnterWithItsLastMove) {
   expect_update_count(ids, 0);
 }
 
+// No object is west of the viewer, so no view has the tile of the last move.
+TEST_P(OutdatedCopyTest, CopyInAnUnviewedTileNeitherEntersNorMoves) {
+  const std::vector ids{add_prop(108), add_prop(50), add_prop(50)};
+  get_log().link_objects(ids[1], ids[2]);
+  request_distant_cells();
+  viewer_->updates.clear();
+  move_and_delete(ids, -70);
+  expect_update_count(ids, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Phases, OutdatedCopyTest, testing::Range(0, 4));
 
 }  // namespace
