@@ -15,15 +15,16 @@ const SAMPLED_SESSION_COUNT = 8; // The corrupted records have only their frames
 // A machine that is short of CPU time can fail these without a wrong answer.
 const TIMING_CHECKS = new Set(["input_wait", "stale_object", "deleted_object", "absent_object"]);
 
-function checkSessions({ actions, sessions }, report) {
+function checkSessions({ actions, sessions, faults }, report) {
+  const outages = faults.filter(({ isOutage }) => isOutage);
   const deletions = new Map(actions.filter(({ name }) => name === "delete_row").map((action) => [action.values.token, action]));
   for (const { player, cityIndex, sequence, name, values, code, sendTime, resultTime } of actions) {
     const description = `${player} #${sequence} ${name} has the result ${code} after ${Math.round(resultTime - sendTime)} ms`;
     const mayBeDeleted = name === "update_row" && deletions.get(values.token)?.sendTime < resultTime;
     if (code !== "ok" && code !== "rate_limited" && !(code === "unknown_target" && mayBeDeleted)) report("result", sendTime, description);
-    // The limit holds for an unimpaired client, so the stalls of its own link don't count.
+    // The limit holds for an unimpaired client and a single failure, so the stalls of its own link and the outages don't count.
     const { stalls } = sessions.find((session) => session.player === player && session.cityIndex === cityIndex);
-    const stallMs = Math.max(0, ...stalls.map(({ startTime, endTime }) => Math.min(endTime, resultTime) - Math.max(startTime, sendTime)));
+    const stallMs = Math.max(0, ...[...stalls, ...outages].map(({ startTime, endTime }) => Math.min(endTime, resultTime) - Math.max(startTime, sendTime)));
     if (resultTime - sendTime - stallMs > MAX_WAIT_MS) report("input_wait", sendTime, description);
   }
   const savedBroadcasts = actions.filter(({ name, code }) => name === "broadcast" && code === "ok");

@@ -1,22 +1,22 @@
-// Kills, pauses, partitions and delays one process at a time.
+// Kills, pauses, partitions and delays one process at a time. An outage stops a whole shard or every process.
 import { sleep } from "../audit/support.js";
 
 const FAULT_DURATION_MS = 6000; // Above the 5 s limit, so a missing failover is a violation.
 
-async function restartProcess(cluster, name, signal) {
-  await cluster.stopProcesses(name, signal);
+async function restartProcesses(cluster, names, signal) {
+  await cluster.stopProcesses(names, signal);
   await sleep(500);
-  cluster.startProcesses(name);
+  cluster.startProcesses(names);
 }
 
-// `proxies` carry every link between the process `name` and a replica, node or gateway.
+// `proxies` carry every link between the processes `names` and a replica, node or gateway.
 const FAULTS = {
-  kill: ({ cluster, name }) => restartProcess(cluster, name, "SIGKILL"),
-  terminate: ({ cluster, name }) => restartProcess(cluster, name, "SIGTERM"),
-  async pause({ cluster, name }) {
-    cluster.sendSignal(name, "SIGSTOP");
+  kill: ({ cluster, names }) => restartProcesses(cluster, names, "SIGKILL"),
+  terminate: ({ cluster, names }) => restartProcesses(cluster, names, "SIGTERM"),
+  async pause({ cluster, names }) {
+    cluster.sendSignal(names, "SIGSTOP");
     await sleep(FAULT_DURATION_MS);
-    cluster.sendSignal(name, "SIGCONT");
+    cluster.sendSignal(names, "SIGCONT");
   },
   async partition({ proxies }) {
     for (const proxy of proxies) for (const sender of [proxy.source, proxy.target]) proxy.blockSender(sender);
@@ -30,7 +30,9 @@ const FAULTS = {
   },
 };
 
-export const FAULT_NAMES = Object.keys(FAULTS).flatMap((type) => ["node", "leader", "gateway"].map((role) => `${type}_${role}`)).concat("kill_console");
+const OUTAGE_NAMES = ["kill_shard", "pause_shard", "kill_all"];
+export const FAULT_NAMES = Object.keys(FAULTS).flatMap((type) => ["node", "leader", "gateway"].map((role) => `${type}_${role}`))
+  .concat("kill_console", OUTAGE_NAMES);
 
 // Call it before the processes start. Returns one link for each pair of a process and a replica.
 export async function addLinkProxies(cluster) {
@@ -53,15 +55,22 @@ export function delayShardLinks({ links }, delayMs) {
   }
 }
 
-// Returns the fault's entry of the record, once its shard has all replicas again.
+async function selectProcesses(cluster, role, shard, random) {
+  const names = [...cluster.commandLines.keys()];
+  if (role === "all") return names;
+  if (role === "shard") return cluster.listReplicaNames(shard);
+  return [role === "leader" ? await cluster.findLeaderName(shard) : random.drawElement(names.filter((name) => name.startsWith(role)))];
+}
+
+// Returns the fault's entry of the record, once every shard has all replicas again.
 export async function injectFault(cluster, faultName, random) {
   const [type, role] = faultName.split("_");
-  const shard = random.drawInteger(0, 2) && random.drawInteger(0, cluster.replicas.length / 3); // Shard 0 has the queue and the imports.
-  const names = role === "leader" ? [await cluster.findLeaderName(shard)] : [...cluster.commandLines.keys()].filter((name) => name.startsWith(role));
-  const name = random.drawElement(names);
+  const shardCount = cluster.replicas.length / 3;
+  const shard = random.drawInteger(0, 2) && random.drawInteger(0, shardCount); // Shard 0 has the queue and the imports.
+  const names = await selectProcesses(cluster, role, shard, random);
   const startTime = performance.now();
-  await FAULTS[type]({ cluster, name, random, proxies: cluster.links.filter((link) => link.names.includes(name)).map((link) => link.proxy) });
+  await FAULTS[type]({ cluster, names, random, proxies: cluster.links.filter((link) => link.names.includes(names[0])).map((link) => link.proxy) });
   const endTime = performance.now();
-  await cluster.waitForVoters(shard, 3);
-  return { faultName, name, startTime, endTime };
+  for (let index = 0; index < shardCount; ++index) await cluster.waitForVoters(index, 3);
+  return { faultName, name: names[0], startTime, endTime, isOutage: OUTAGE_NAMES.includes(faultName) };
 }

@@ -6,7 +6,7 @@ import { CENTER_M } from "./world.js";
 
 const STEP_DURATION_MS = 50;
 const WALKING_STEP_M = 0.375;
-const MANEUVERS = ["walk", "passWall", "passWall", "passFloor", "passCeiling", "hover", "runIntoWall", "passEdge"];
+const MANEUVERS = ["walk", "passWall", "passWall", "passFloor", "passCeiling", "hover", "runIntoWall", "passEdge", "probeSurfaces"];
 
 export class Intruder extends Resident {
   #correctionCount = 0;
@@ -14,7 +14,7 @@ export class Intruder extends Resident {
   async logIn(cluster) {
     await this.connect(cluster);
     this.client.on("correction", () => ++this.#correctionCount);
-    if (this.client.location.instance !== ARENA_INSTANCE) await this.callAction("set_up", { position: { ...this.#drawPosition(), instance: ARENA_INSTANCE } });
+    if (this.client.location.instance !== ARENA_INSTANCE) await this.setUp({ ...this.#drawPosition(), instance: ARENA_INSTANCE });
   }
 
   async runLoad(isRunning) {
@@ -50,6 +50,18 @@ export class Intruder extends Resident {
     await this.#reportPath(this.#findNearestWall(-0.3), WALKING_STEP_M, 30);
     await this.#reportPath(this.#findNearestWall(0), 0.05, 5);
     await (ROOMS[this.room].min.z > 0 ? this.passFloor() : this.passCeiling());
+  }
+
+  // Reports small random offsets from the saved pose, mostly toward the nearest wall.
+  async probeSurfaces() {
+    await this.#reportPath(this.#findNearestWall(-0.2), WALKING_STEP_M, 30);
+    for (let count = 0; count < 40; ++count) {
+      const [wall, { location }] = [this.#findNearestWall(1), this.client];
+      const scaleM = this.random.drawElement([0.01, 0.05, 0.2, 0.6]);
+      const drawCoordinate = (axis) => location[axis] + scaleM * (2 * this.random.drawFraction() - 1 + 0.6 * Math.sign(wall[axis] - location[axis]));
+      this.client.reportPose({ x: drawCoordinate("x"), y: drawCoordinate("y"), z: location.z + 0.6 * (this.random.drawFraction() - 0.7) });
+      await sleep(2 * STEP_DURATION_MS);
+    }
   }
 
   // It ends at the first correction, so that the body does not rise again.

@@ -20,9 +20,7 @@ export class Player extends Resident {
 
   async logIn(cluster) {
     await this.connect(cluster);
-    if (this.client.self.parent) return; // A restore has kept it in its vehicle.
-    const { detail: vehicle } = await this.callAction("set_up", { position: this.#drawPosition(), needs_vehicle: this.index % 2 === 1 });
-    if (vehicle) await this.client.actions.mount(vehicle);
+    if (!this.client.self.parent) await this.setUp(this.#drawPosition()); // A restore keeps a driver in its vehicle.
   }
 
   // Up to three activities overlap, so that a query can follow a write that has no result yet.

@@ -60,6 +60,12 @@ export class Resident {
     await client.ready;
   }
 
+  // Every second resident drives a vehicle.
+  async setUp(position) {
+    const { detail: vehicle } = await this.callAction("set_up", { position, needs_vehicle: this.index % 2 === 1 });
+    if (vehicle) await this.#recordAction("mount", {}, this.client.actions.mount(vehicle));
+  }
+
   callAction(name, values = {}) {
     return this.#recordAction(name, values, this.client.actions.call(name, values));
   }
