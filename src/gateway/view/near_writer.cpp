@@ -91,18 +91,25 @@ void NearWriter::finish_section() {
 void NearWriter::write_group(GroupTable::GroupNumber number) {
   std::uint64_t& frame_number = workspace_.group_frame_numbers[number];
   if (std::exchange(frame_number, workspace_.frame_number) == workspace_.frame_number) return;
-  const MirroredGroup& group = workspace_.world.get_groups().get_group(number);
+  const GroupTable& groups = workspace_.world.get_groups();
+  const MirroredGroup& group = groups.get_group(number);
   if (group.ids.size() == group.indexes.size()) {
     for (const ObjectIndex index : group.indexes) write_member(index);
     return;
   }
   for (const ObjectId id : group.ids) {
     const ObjectIndex index = workspace_.world.get_store().find_index(id);
-    if (index != absent_object_index) {
-      write_member(index);
-    } else {
+    if (index == absent_object_index) {
       finish_section();
       append_removal_section(id, workspace_.output);
+      continue;
+    }
+    // A copy from a late feed may link to a member of another group.
+    const GroupTable::GroupNumber linked_number = groups.find_group_number(index);
+    if (linked_number == number || linked_number == GroupTable::no_group) {
+      write_member(index);
+    } else if (linked_number != groups.find_group_number(scope_.viewer)) {
+      write_group(linked_number);
     }
   }
 }

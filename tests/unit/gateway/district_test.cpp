@@ -202,6 +202,32 @@ TEST_F(DistrictTest, LateUpdateOfAMemberComesWithItsUncoupledFormerPartner) {
   EXPECT_THAT(client.find_object(vehicle)->details->links, IsEmpty());
 }
 
+// Only the rider is in the near set, and its copy from the late feed still links to the vehicle.
+TEST_F(DistrictTest, FormerPartnerOfALateMemberIsUpdatedWithItsPresentGroup) {
+  add_gateway();
+  const Client& client = log_in_at("a", make_pose(5, 0), 1).get_client();
+  const Pose pose = make_pose(-1, 0, 0, 1);
+  const ObjectId vehicle = get_log().add_object(proto::KIND_PLAYER_VEHICLE, pose);
+  const ObjectId trailer = get_log().add_object(proto::KIND_PLAYER_VEHICLE, pose);
+  const ObjectId rider = get_log().add_object(proto::KIND_PROP, pose);
+  get_log().link_objects(vehicle, rider);
+  log_host_.network_delay = {400ms, 400ms};
+  cluster_.run_for(2s);
+  for (const ObjectId id : {rider, vehicle})
+    get_log().edit_object(id, [](Object&, proto::ObjectData& data) { data.clear_links(); });
+  get_log().link_objects(vehicle, trailer);
+  cluster_.run_for(60ms);
+
+  get_shard(1).import_group(
+      get_log().teleport_group({vehicle, trailer}, make_pose(60, 0, 1), ShardId{1}));
+
+  const auto is_inconsistent = [&] {
+    return client.find_object(vehicle)->position != client.find_object(trailer)->position;
+  };
+  EXPECT_FALSE(cluster_.run_until(is_inconsistent, 1s));
+  EXPECT_GT(client.find_object(vehicle)->position.x, make_pose(60, 0).position.x);
+}
+
 // The trailer waits for the vehicle, whose copy from the late feed still links to the rider.
 TEST_F(DistrictTest, UncoupledRootDoesNotWaitWithAnotherMemberFromItsShard) {
   const SimulatedHost& gateway = add_gateway();
