@@ -16,7 +16,7 @@ namespace {
 void check_roots_are_fenced(const proto::Batch& batch, const StoreEditor& editor) {
   HashSet<ObjectId> fenced_ids;
   for (const proto::Fence& fence : batch.fences()) fenced_ids.insert(ObjectId{fence.object()});
-  for (const StoreEditor::TouchedObject& touched : editor.get_touched_objects()) {
+  for (const TouchedObject& touched : editor.get_touched_objects()) {
     if (touched.before && touched.before->is_root() && !fenced_ids.contains(touched.id)) {
       throw_rejection(proto::VERDICT_STALE_EPOCH, "object {} is changed without a fence",
                       to_number(touched.id));
@@ -102,7 +102,7 @@ std::vector<MotionStateRow> check_motion_states(const proto::Batch& batch, const
 // the ids of the objects in the messages that `editor` sent or returned.
 HashSet<ObjectId> stamp_items_in_transit(ObjectStore& store, const StoreEditor& editor, Tick tick) {
   HashSet<ObjectId> ids;
-  for (const StoreEditor::TouchedMessage& touched : editor.get_touched_messages()) {
+  for (const TouchedMessage& touched : editor.get_touched_messages()) {
     const auto entry = store.get_messages().find(touched.id);
     if (entry == store.get_messages().end()) continue;
     // put_message moves a message to the end of its queue, so the later ones must follow.
@@ -190,8 +190,8 @@ std::vector<HandoffGroups> BatchApplier::check_seals(SessionId session,
 
 void BatchApplier::commit_transactions(const StoreEditor& editor, Tick tick) {
   const HashSet<ObjectId> ids_in_transit = stamp_items_in_transit(store_, editor, tick);
-  std::vector<const StoreEditor::TouchedObject*> deletions;
-  for (const StoreEditor::TouchedObject& touched : editor.get_touched_objects()) {
+  std::vector<const TouchedObject*> deletions;
+  for (const TouchedObject& touched : editor.get_touched_objects()) {
     Object* object = store_.find(touched.id);
     state_.indexes.update_keys(touched.before ? &*touched.before : nullptr, object);
     if (object != nullptr) {
@@ -206,10 +206,10 @@ void BatchApplier::commit_transactions(const StoreEditor& editor, Tick tick) {
   }
   // The order of the notices in the outbox must follow from the record alone.
   if (Rules{metadata_.rules_version}.sorts_deletion_notices)
-    std::ranges::sort(deletions, {}, &StoreEditor::TouchedObject::id);
-  for (const StoreEditor::TouchedObject* deleted : deletions) {
+    std::ranges::sort(deletions, {}, &TouchedObject::id);
+  for (const TouchedObject* deleted : deletions) {
     const bool is_claiming_key =
-        std::ranges::count(editor.get_deleted_claimants(), deleted->id) > 0;
+        std::ranges::count(editor.get_key_claims().get_deleted_claimants(), deleted->id) > 0;
     DepartureRecorder(state_, result_)
         .record_deletion(deleted->id, deleted->before, is_claiming_key);
   }

@@ -42,10 +42,10 @@ void KeyRegistrar::claim_key(const proto::ClaimKey& claim) {
 }
 
 void KeyRegistrar::commit_key_claims(const StoreEditor& editor) {
-  for (const proto::ClaimKey& granted : editor.get_granted_keys()) {
+  for (const proto::ClaimKey& granted : editor.get_key_claims().get_granted_keys()) {
     keys_.put_key(granted.key(), ObjectId{granted.object()});
   }
-  for (const proto::KeyClaimNotice& notice : editor.get_claim_notices()) {
+  for (const proto::KeyClaimNotice& notice : editor.get_key_claims().get_claim_notices()) {
     if (metadata_.definition->districts().empty() || has_key_directory()) {
       apply_claim_notice(notice);
       continue;

@@ -5,6 +5,7 @@
 
 #include "authority/apply/key_registrar.h"
 #include "authority/apply/outbox_writer.h"
+#include "authority/editor/message_operations.h"
 #include "protocol/codec/districts.h"
 #include "protocol/codec/rules.h"
 
@@ -97,10 +98,10 @@ bool is_undeliverable(const AuthorityState& state, const proto::Message& message
 void MessageRouter::commit_messages(const StoreEditor& editor) {
   std::set<MessageId> ids;
   std::set<ObjectId> deleted_roots;
-  for (const StoreEditor::TouchedMessage& touched : editor.get_touched_messages()) {
+  for (const TouchedMessage& touched : editor.get_touched_messages()) {
     if (store_.get_messages().contains(touched.id)) ids.insert(touched.id);
   }
-  for (const StoreEditor::TouchedObject& touched : editor.get_touched_objects()) {
+  for (const TouchedObject& touched : editor.get_touched_objects()) {
     if (touched.before && touched.before->is_root() && !store_.contains(touched.id)) {
       deleted_roots.insert(touched.id);
     }

@@ -234,7 +234,7 @@ void MovementApplier::collect_notable_rows(Cell cell, std::uint32_t max_safe_ste
 
 void MovementApplier::finish_notable_rows(const StoreEditor& editor, ApplyResult& result) {
   HashSet<ObjectId> touched_ids;
-  for (const StoreEditor::TouchedObject& touched : editor.get_touched_objects()) {
+  for (const TouchedObject& touched : editor.get_touched_objects()) {
     const BlockNumber number = blocks_.find_block(store_.indexes_.find(touched.id));
     if (number != MotionBlocks::no_block && blocks_.get_block(number).batch_number == batch_number_)
       touched_ids.insert(touched.id);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "authority/apply/key_registrar.h"
+#include "authority/editor/message_operations.h"
 #include "authority/editor/store_editor.h"
 #include "authority/reshard/handled_fields.h"
 #include "authority/state/cut_verification.h"

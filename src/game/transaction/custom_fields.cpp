@@ -299,7 +299,7 @@ bool needs_field_relocation(const Content& content, const Object& object) {
 std::vector<ObjectId> relocate_fields_of_moved_items(Transaction& transaction) {
   const Content& content = transaction.get_content();
   std::vector<ObjectId> outdated_ids;
-  for (const StoreEditor::TouchedObject& touched : transaction.get_editor().get_touched_objects()) {
+  for (const TouchedObject& touched : transaction.get_editor().get_touched_objects()) {
     const Object* item = transaction.get_store().find(touched.id);
     if (item == nullptr || item->is_root() ||
         (touched.before && touched.before->holder == item->holder))

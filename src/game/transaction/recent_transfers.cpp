@@ -32,7 +32,7 @@ BalanceChanges collect_balance_changes(const Transaction& transaction) {
       add_change(sending.sender(), -sending.amount(), sending.target(), changes);
     } else if (operation.has_consume_message() && !operation.consume_message().is_refused()) {
       const auto touched = std::ranges::find(messages, MessageId{operation.consume_message().id()},
-                                             &StoreEditor::TouchedMessage::id);
+                                             &TouchedMessage::id);
       if (const auto& message = touched->before)
         add_change(message->target(), message->amount(), message->sender(), changes);
     }

@@ -32,7 +32,7 @@ proto::IndexPage fetch_page(lua_State* state, Invocation& invocation,
   proto::IndexQuery saved_query = query;
   HashSet<ObjectId> changed_ids;
   std::vector<proto::IndexEntry> changed_entries;
-  for (const StoreEditor::TouchedObject& touched : touched_objects) {
+  for (const TouchedObject& touched : touched_objects) {
     const Object* object = transaction.get_store().find(touched.id);
     changed_ids.insert(touched.id);
     // The saved page needs a replacement for each entry that the transaction may have removed.

@@ -109,7 +109,7 @@ std::vector<Object> collect_nearby(const game::Transaction& transaction, const O
   std::ranges::copy_if(
       ghosts.get_elements(), std::back_inserter(objects), [&](const Object& ghost) {
         return is_near(ghost) && store.find(ghost.id) == nullptr &&
-               std::ranges::count(touched_objects, ghost.id, &StoreEditor::TouchedObject::id) == 0;
+               std::ranges::count(touched_objects, ghost.id, &TouchedObject::id) == 0;
       });
   std::ranges::sort(objects, {}, [&](const Object& object) {
     return std::pair{get_distance_m(center, object.pose), object.id};

@@ -131,9 +131,8 @@ const Object* Invocation::find_object(ObjectId id) {
   // The handler has created, deleted or sent a touched object.
   const auto& touched_objects = transaction_.get_editor().get_touched_objects();
   sandbox_.consume_instructions(std::ssize(touched_objects) / 4);
-  const auto touched =
-      std::ranges::find(touched_objects, object == nullptr ? id : store.get_root(*object).id,
-                        &StoreEditor::TouchedObject::id);
+  const auto touched = std::ranges::find(
+      touched_objects, object == nullptr ? id : store.get_root(*object).id, &TouchedObject::id);
   if (touched != touched_objects.end() && (object == nullptr || !touched->before)) return object;
   add_party(id);
   const bool is_absent = object == nullptr || (object->is_root() && host_->is_locked(*object));

@@ -229,7 +229,7 @@ void PartitionWriter::commit_transaction(game::Transaction& transaction) {
   claim_ids(transaction.get_last_counter());
   highest_tick_ = std::max(highest_tick_, editor.get_highest_tick());
   std::vector<ObjectId> distant_ids;
-  for (const StoreEditor::TouchedObject& touched : editor.get_touched_objects()) {
+  for (const TouchedObject& touched : editor.get_touched_objects()) {
     if (loan_editor_ && find_open_loan(touched.id) != MessageId{}) continue;
     note_changed_root(touched);
     if (const Object* object = store_.find(touched.id)) key_claims_.track_object(*object);
@@ -239,7 +239,7 @@ void PartitionWriter::commit_transaction(game::Transaction& transaction) {
   commit_loans(transaction.get_record());
   // The log returns the loans of a deleted root.
   if (!loans_.get_entries().empty()) loans_.erase_loans_without_borrower(store_);
-  for (const StoreEditor::TouchedMessage& touched : editor.get_touched_messages()) {
+  for (const TouchedMessage& touched : editor.get_touched_messages()) {
     store_.erase_message(touched.id);
   }
   transaction_byte_count_ += transaction.get_record().ByteSizeLong();
@@ -286,7 +286,7 @@ void PartitionWriter::report_invalid_loan(const Rejection& rejection, proto::Tra
 void PartitionWriter::commit_loans(const proto::Transaction& record) {
   if (!loan_editor_) return;
   highest_tick_ = std::max(highest_tick_, loan_editor_->get_highest_tick());
-  for (const StoreEditor::TouchedObject& touched : loan_editor_->get_touched_objects()) {
+  for (const TouchedObject& touched : loan_editor_->get_touched_objects()) {
     note_changed_root(touched);
     // The contents of a taken item stay here too, although no operation names them.
     if (const Object* object = store_.find(touched.id)) key_claims_.track_object(*object);
@@ -304,7 +304,7 @@ void PartitionWriter::commit_loans(const proto::Transaction& record) {
 }
 
 // A root that movement or an earlier release has put there leaves after the step.
-bool PartitionWriter::needs_seal(const StoreEditor::TouchedObject& touched) const {
+bool PartitionWriter::needs_seal(const TouchedObject& touched) const {
   const Object* root = store_.find(touched.id);
   return root != nullptr && root->layers != 0 &&
          !district_area_.contains(root->pose.position, is_obstacle(*root) ? 0 : eviction_margin) &&
@@ -320,7 +320,7 @@ void PartitionWriter::claim_ids(std::uint32_t last_counter) {
   context_.last_counter = last_counter;
 }
 
-void PartitionWriter::note_changed_root(const StoreEditor::TouchedObject& touched) {
+void PartitionWriter::note_changed_root(const TouchedObject& touched) {
   const Object* after = store_.find(touched.id);
   const Object* object = touched.before ? &*touched.before : after;
   if (object == nullptr || !object->is_root()) return;

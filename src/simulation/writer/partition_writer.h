@@ -127,9 +127,9 @@ class PartitionWriter {
   [[nodiscard]] bool close_loans(game::Transaction& transaction);
   void commit_loans(const proto::Transaction& record);
   void report_invalid_loan(const Rejection& rejection, proto::Transaction record);
-  [[nodiscard]] bool needs_seal(const StoreEditor::TouchedObject& touched) const;
+  [[nodiscard]] bool needs_seal(const TouchedObject& touched) const;
   void claim_ids(std::uint32_t last_counter);
-  void note_changed_root(const StoreEditor::TouchedObject& touched);
+  void note_changed_root(const TouchedObject& touched);
 
   SessionContext& context_;
   PartitionId partition_;
