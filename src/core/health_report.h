@@ -1,5 +1,5 @@
 // What a process tells its health and metrics endpoints. docs/operations/monitoring.md lists the
-// metrics.
+// main metrics.
 #pragma once
 
 #include <cstdint>

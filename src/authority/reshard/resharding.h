@@ -1,4 +1,4 @@
-// Divides a stored city among another number of shards. docs/operations/backup.md has the rules.
+// Divides a stored city among another number of shards. handled_fields.cpp has the rules.
 #pragma once
 
 #include <span>
