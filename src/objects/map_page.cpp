@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/prefetch.h"
 #include "objects/rejection.h"
 #include "objects/zstd_frame.h"
 #include "protocol/codec/varint.h"
@@ -32,6 +33,14 @@ std::string concatenate(std::string_view first, std::string_view second, std::st
 }
 
 }  // namespace
+
+MapPage::Cursor::Cursor(const MapPage& page, std::string_view key, Boundary boundary)
+    : keys_(page.keys_),
+      key_(key.substr(0, boundary.matched_byte_count)),
+      next_entry_offset_(boundary.entry_offset),
+      value_offset_(boundary.value_offset) {
+  advance();
+}
 
 void MapPage::Cursor::advance() {
   entry_offset_ = next_entry_offset_;
@@ -83,12 +92,13 @@ std::string MapPage::encode_page() const {
 
 // It rebuilds no key that it skips. An entry that shares more with its predecessor than `key` does
 // is below `key`, and one that shares less is above it.
-MapPage::Cursor MapPage::seek_key(std::string_view key) const {
-  Cursor cursor(*this);
-  std::size_t matched_byte_count = 0;
-  std::size_t entry_offset = 0;
-  std::size_t value_offset = 0;
-  for (VarintReader reader(keys_); entry_offset < keys_.size();) {
+MapPage::Boundary MapPage::find_boundary(std::string_view key, std::string_view lower_key,
+                                         Boundary start) const {
+  auto [entry_offset, value_offset, matched_byte_count] = start;
+  matched_byte_count = std::min(matched_byte_count, count_shared_bytes(lower_key, key));
+  const std::string_view later_keys = std::string_view(keys_).substr(entry_offset);
+  prefetch_range(later_keys);
+  for (VarintReader reader(later_keys); entry_offset < keys_.size();) {
     const std::size_t shared_byte_count = reader.read_varint();
     if (shared_byte_count < matched_byte_count) break;
     const std::size_t suffix_byte_count = reader.read_varint();
@@ -105,13 +115,7 @@ MapPage::Cursor MapPage::seek_key(std::string_view key) const {
     entry_offset = keys_.size() - reader.get_remaining_byte_count();
     value_offset += value_byte_count;
   }
-  cursor.key_ = key.substr(0, matched_byte_count);
-  cursor.matched_byte_count_ = matched_byte_count;
-  cursor.next_entry_offset_ = entry_offset;
-  cursor.value_offset_ = value_offset;
-  cursor.value_byte_count_ = 0;
-  cursor.advance();
-  return cursor;
+  return {entry_offset, value_offset, matched_byte_count};
 }
 
 std::string MapPage::read_values() const {
@@ -124,11 +128,11 @@ std::string MapPage::read_values() const {
   return values;
 }
 
-MapPage MapPage::replace_entry(std::string_view values, std::string_view key,
+MapPage MapPage::replace_entry(std::string_view values, std::string_view key, Boundary boundary,
                                std::optional<std::string_view> value) const {
-  Cursor cursor = seek_key(key);
+  Cursor cursor = seek_key(key, boundary);
   // No later key shares more than this part with the previous entry.
-  std::string_view previous_key = key.substr(0, cursor.matched_byte_count_);
+  std::string_view previous_key = key.substr(0, boundary.matched_byte_count);
   const std::string_view keys = keys_;
   const std::string_view earlier_keys = keys.substr(0, cursor.entry_offset_);
   const std::string_view earlier_values = values.substr(0, cursor.value_offset_);

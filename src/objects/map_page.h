@@ -16,6 +16,14 @@ namespace nimbara {
 
 class MapPage {
  public:
+  // The end of the entries that are below a key. It stays valid when that key's entry changes.
+  struct Boundary {
+    std::size_t entry_offset = 0;
+    std::size_t value_offset = 0;
+    // The size of the prefix that the key shares with the last of those entries.
+    std::size_t matched_byte_count = 0;
+  };
+
   // Starts at the first entry. The page must outlive it.
   class Cursor {
    public:
@@ -33,14 +41,14 @@ class MapPage {
    private:
     friend class MapPage;
 
+    Cursor(const MapPage& page, std::string_view key, Boundary boundary);
+
     std::string_view keys_;
     std::string key_;
     std::size_t entry_offset_ = 0;
     std::size_t next_entry_offset_ = 0;
     std::size_t value_offset_ = 0;
     std::size_t value_byte_count_ = 0;
-    // After seek_key: the size of the prefix that the sought key shares with the previous entry.
-    std::size_t matched_byte_count_ = 0;
   };
 
   // Throws Rejection unless `bytes` has at least one entry and ascending keys.
@@ -53,14 +61,27 @@ class MapPage {
     return keys_.size() + value_byte_count_;
   }
   [[nodiscard]] bool needs_compression() const { return !is_compressed_ && !values_.empty(); }
-  // Returns the cursor at the first entry from `key` on.
-  [[nodiscard]] Cursor seek_key(std::string_view key) const;
+  // `start` is the boundary of `lower_key`, which is at most `key`.
+  [[nodiscard]] Boundary find_boundary(std::string_view key, std::string_view lower_key,
+                                       Boundary start) const;
+  // Both return the cursor at the first entry from `key` on. `boundary` is that of `key`.
+  [[nodiscard]] Cursor seek_key(std::string_view key) const {
+    return seek_key(key, find_boundary(key, {}, {}));
+  }
+  [[nodiscard]] Cursor seek_key(std::string_view key, Boundary boundary) const {
+    return {*this, key, boundary};
+  }
   // Returns the concatenated values. Throws Rejection if the value section is malformed.
   [[nodiscard]] std::string read_values() const;
+  // Returns the same without a copy, unless the page is compressed.
+  [[nodiscard]] std::optional<std::string_view> find_uncompressed_values() const {
+    return is_compressed_ ? std::nullopt : std::optional<std::string_view>(values_);
+  }
 
   // Returns an uncompressed copy with this entry, or without `key` if `value` is absent. `values`
-  // is the result of read_values.
+  // is the result of read_values, and `boundary` is that of `key`.
   [[nodiscard]] MapPage replace_entry(std::string_view values, std::string_view key,
+                                      Boundary boundary,
                                       std::optional<std::string_view> value) const;
   // The page is uncompressed, and has at least two entries.
   [[nodiscard]] std::pair<MapPage, MapPage> split_page() const;

@@ -1,6 +1,7 @@
 // An ordered map of byte strings in packed, immutable pages.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <memory>
 #include <vector>
@@ -43,8 +44,20 @@ class PagedMap {
   void append_page(std::string_view bytes);
 
  private:
+  // The first 16 bytes of a key, padded with zeros. They decide most comparisons without the cache
+  // miss of a longer string.
+  using KeyHead = std::array<std::uint64_t, 2>;
+
+  struct FirstKey {
+    explicit FirstKey(std::string key);
+    [[nodiscard]] bool is_at_most(std::string_view key, const KeyHead& key_head) const;
+
+    KeyHead head;
+    std::string bytes;
+  };
+
   struct PageSlot {
-    std::string first_key;
+    FirstKey first_key;
     std::shared_ptr<const MapPage> page;
   };
   using Chunk = std::vector<PageSlot>;  // Never empty.
@@ -59,7 +72,7 @@ class PagedMap {
     ChunkSlot& operator=(ChunkSlot&&) noexcept = default;
     ~ChunkSlot() = default;
 
-    std::string first_key;
+    FirstKey first_key;
     std::shared_ptr<Chunk> chunk;
     mutable bool is_shared = false;  // A copy has seen `chunk`.
   };
@@ -69,6 +82,15 @@ class PagedMap {
     std::size_t page_index = 0;
   };
 
+  // The result of the latest search. New ids ascend, so the next search usually continues there.
+  struct Finger {
+    std::string key;  // Empty after a change that moves pages.
+    Position position;
+    MapPage::Boundary boundary;
+  };
+
+  // Moves the finger to `key`. The map is not empty.
+  const Finger& search_key(std::string_view key) const;
   // Returns the page that has `key`, or that would get it. The map is not empty.
   [[nodiscard]] Position locate_page(std::string_view key) const;
   [[nodiscard]] const std::shared_ptr<const MapPage>& get_page(Position position) const {
@@ -79,13 +101,16 @@ class PagedMap {
   [[nodiscard]] std::string_view read_values(const std::shared_ptr<const MapPage>& page) const;
   // Replaces `old_page_count` pages at `position`, and then splits or removes their chunk.
   void splice_pages(Position position, std::size_t old_page_count, std::vector<MapPage> new_pages);
-  void replace_page(Position position, MapPage page);
+  // `page` differs from the one at the finger only in the finger's entry.
+  void replace_page(MapPage page);
+  [[nodiscard]] Chunk& edit_chunk(std::size_t chunk_index);
 
   std::size_t max_page_byte_count_;
   std::vector<ChunkSlot> chunks_;
   std::size_t entry_count_ = 0;
   std::size_t byte_count_ = 0;
   std::vector<std::string> uncompressed_first_keys_;  // It may have outdated ones too.
+  mutable Finger finger_;
   mutable std::shared_ptr<const MapPage> cached_page_;
   mutable std::string cached_values_;
 };

@@ -85,6 +85,32 @@ TEST(PagedMapTest, MatchesStandardMapWhileGrowingAndShrinking) {
   EXPECT_EQ(map.get_byte_count(), 0);
 }
 
+// Each search continues from the previous one, across changes, splits and compressions.
+TEST(PagedMapTest, MatchesStandardMapForNeighbouringKeys) {
+  std::mt19937 random(1);
+  PagedMap map(/*max_page_byte_count=*/128);
+  std::map<std::string, std::string> expected;
+  for (std::uint32_t step = 0, number = 0; step < 50'000; ++step) {
+    number = random() % 40 == 0 ? random() % 2'000 : number + random() % 3;
+    // The keys of odd thousands differ only after their first 16 bytes.
+    const std::string key = std::string(number / 1'000 % 2 * 16, 'k') + std::to_string(number);
+    const std::uint32_t choice = random() % 20;
+    if (choice < 7) {
+      map.put_entry(key, expected[key] = std::string(random() % 9, 'v'));
+    } else if (choice < 12) {
+      map.erase_entry(key);
+      expected.erase(key);
+    } else if (choice == 12) {
+      map.compress_pages();
+    }
+    const auto entry = expected.find(key);
+    ASSERT_EQ(map.find_value(key), entry == expected.end()
+                                       ? std::nullopt
+                                       : std::optional<std::string_view>(entry->second));
+    ASSERT_EQ(map.get_entry_count(), expected.size());
+  }
+}
+
 TEST(PagedMapTest, MergesUnderfullPages) {
   PagedMap map(1'024);
   for (int number = 10'000; number < 20'000; ++number) map.put_entry(std::to_string(number));
