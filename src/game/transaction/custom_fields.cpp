@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bitset>
 #include <numeric>
 
 #include "game/transaction/objects.h"
@@ -111,6 +112,39 @@ bool has_room(const Fields& fields, const proto::Field& field) {
   return count_bytes(fields) + field.ByteSizeLong() <= max_total_byte_count;
 }
 
+using ChangedSections = std::bitset<visibilities.size()>;
+
+ChangedSections assign_field(ObjectId id, const FieldAssignment& assignment, Sections& sections) {
+  const FieldDefinition& field = *assignment.field;
+  const proto::Value* resolved = find_value_to_save(field, assignment.value);
+  ChangedSections changed;
+  const std::size_t total_byte_limit = std::max(max_total_byte_count, sections.count_field_bytes());
+  for (const Visibility visibility : visibilities) {
+    Fields& fields = sections.get_fields(visibility);
+    const bool is_saved = visibility == field.visibility() && resolved != nullptr;
+    // A change of visibility may have filled the section beyond the limit.
+    const std::size_t max_byte_count =
+        is_saved ? std::max(max_field_byte_count, count_bytes(fields)) : 0;
+    const auto previous = std::ranges::find(fields, field.name(), &proto::Field::name);
+    const bool was_saved = previous != fields.end();
+    if (was_saved == is_saved && (!is_saved || are_equal(previous->value(), *resolved))) continue;
+    if (was_saved) fields.erase(previous);
+    if (is_saved) {
+      insert_value(fields, field.name(), *resolved);
+      const std::size_t byte_count = count_bytes(fields);
+      require_within_limit(byte_count <= max_byte_count,
+                           "field '{}': the fields of its visibility in object {} would have {} "
+                           "bytes; the limit is {}",
+                           field.name(), to_number(id), byte_count, max_byte_count);
+      require_within_limit(sections.count_field_bytes() <= total_byte_limit,
+                           "field '{}': the fields of object {} would exceed the limit of {} bytes",
+                           field.name(), to_number(id), total_byte_limit);
+    }
+    changed.set(visibility);
+  }
+  return changed;
+}
+
 // Turns the undeclared values that `type` declares by now into fields of the server section.
 void adopt_declared_values(const proto::TypeDefinition& type, proto::ServerState& state) {
   for (proto::Field& saved : Fields(state.undeclared_fields())) {
@@ -175,30 +209,18 @@ proto::Value get_field(const proto::ObjectData& data, const FieldDefinition& fie
 
 void set_field(Transaction& transaction, ObjectId id, const FieldDefinition& field,
                const proto::Value& value) {
-  const proto::Value* resolved = find_value_to_save(field, value);
+  const FieldAssignment assignment{&field, value};
+  set_fields(transaction, id, {&assignment, 1});
+}
+
+void set_fields(Transaction& transaction, ObjectId id,
+                std::span<const FieldAssignment> assignments) {
   Sections sections(*transaction.get_object(id).data);
-  const std::size_t total_byte_limit = std::max(max_total_byte_count, sections.count_field_bytes());
+  ChangedSections changed;
+  for (const FieldAssignment& assignment : assignments)
+    changed |= assign_field(id, assignment, sections);
   for (const Visibility visibility : visibilities) {
-    Fields& fields = sections.get_fields(visibility);
-    const bool is_saved = visibility == field.visibility() && resolved != nullptr;
-    // A change of visibility may have filled the section beyond the limit.
-    const std::size_t max_byte_count =
-        is_saved ? std::max(max_field_byte_count, count_bytes(fields)) : 0;
-    const std::optional<proto::Value> previous = take_value(fields, field.name());
-    if (previous.has_value() == is_saved && (!is_saved || are_equal(*previous, *resolved)))
-      continue;
-    if (is_saved) {
-      insert_value(fields, field.name(), *resolved);
-      const std::size_t byte_count = count_bytes(fields);
-      require_within_limit(byte_count <= max_byte_count,
-                           "field '{}': the fields of its visibility in object {} would have {} "
-                           "bytes; the limit is {}",
-                           field.name(), to_number(id), byte_count, max_byte_count);
-      require_within_limit(sections.count_field_bytes() <= total_byte_limit,
-                           "field '{}': the fields of object {} would exceed the limit of {} bytes",
-                           field.name(), to_number(id), total_byte_limit);
-    }
-    sections.save(transaction, id, visibility);
+    if (changed[visibility]) sections.save(transaction, id, visibility);
   }
 }
 

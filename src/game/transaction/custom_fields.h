@@ -36,6 +36,9 @@ struct FieldAssignment {
   const proto::FieldDefinition* field = nullptr;  // It may be of an earlier definition.
   proto::Value value;                             // As for set_field.
 };
+// Like set_field for each assignment, but saves each changed section once.
+void set_fields(Transaction& transaction, ObjectId id,
+                std::span<const FieldAssignment> assignments);
 [[nodiscard]] bool fits_section_limits(const proto::ObjectData& data,
                                        std::span<const FieldAssignment> assignments);
 // Requires fits_section_limits, and drops every other value. No value becomes more visible than the

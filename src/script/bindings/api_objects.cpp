@@ -9,7 +9,6 @@
 #include "protocol/codec/conversions.h"
 #include "script/bindings/api.h"
 #include "script/bindings/failures.h"
-#include "script/sandbox/freezing.h"
 
 namespace nimbara::script {
 namespace {
@@ -192,13 +191,7 @@ void apply_object_options(lua_State* state, ObjectId id, int index) {
   if (!lua_istable(state, index + 1) || fields.list().elements_size() > 0) {
     raise_error(state, "`fields` must be a table with string keys");
   }
-  for (const proto::Field& field : fields.table().fields()) {
-    push_contents(state, index + 1);
-    push_string(state, field.name());
-    lua_rawget(state, -2);
-    Invocation::get(state).write_field(id, field.name(), lua_gettop(state));
-    lua_pop(state, 2);
-  }
+  Invocation::get(state).write_fields(id, fields.table(), index + 1);
 }
 
 }  // namespace nimbara::script

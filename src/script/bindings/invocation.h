@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "game/transaction/custom_fields.h"
 #include "script/bindings/assignment_log.h"
 #include "script/bindings/bound_tables.h"
 #include "script/bindings/handler_table.h"
@@ -62,6 +63,8 @@ class Invocation {
   // stays bound to its field, so that `object.fields.list[1] = 2` is saved.
   void push_field(ObjectId id, const std::string& name);
   void write_field(ObjectId id, const std::string& name, int index);
+  // Assigns the values of the Lua table at `index`, whose keys are the names in `table`.
+  void write_fields(ObjectId id, const proto::Value::Table& table, int index);
   [[nodiscard]] const proto::TypeDefinition* migrate_object(ObjectId id);
   [[nodiscard]] std::set<ObjectId>& get_migrated_ids() { return migrated_ids_; }
   // Runs one step of migrate_object.
@@ -77,8 +80,11 @@ class Invocation {
 
  private:
   void add_party(ObjectId id);
-  [[nodiscard]] const proto::FieldDefinition& get_field_definition(ObjectId id,
-                                                                   const std::string& name);
+  // `type` is the result of migrate_object.
+  [[nodiscard]] const proto::FieldDefinition& get_field_definition(
+      ObjectId id, const proto::TypeDefinition* type, const std::string& name);
+  // Binds the table at `index`, which was assigned to a field.
+  void record_assignment(ObjectId id, const game::FieldAssignment& assignment, int index);
   // Moves the tables of sent, merged and deleted objects from bound_tables_ to assignment_log_.
   void unbind_removed_objects();
   void roll_back(game::Transaction::Savepoint savepoint);

@@ -6,11 +6,12 @@
 #include "game/transaction/objects.h"
 #include "script/bindings/invocation.h"
 #include "script/bindings/migration.h"
+#include "script/sandbox/freezing.h"
 
 namespace nimbara::script {
 
 void Invocation::push_field(ObjectId id, const std::string& name) {
-  const proto::FieldDefinition& field = get_field_definition(id, name);
+  const proto::FieldDefinition& field = get_field_definition(id, migrate_object(id), name);
   if (BoundTables::Binding* binding = bound_tables_.find_binding({id, &field})) {
     binding->position = sandbox_.get_position();
     return bound_tables_.push_table(*binding);
@@ -22,14 +23,44 @@ void Invocation::push_field(ObjectId id, const std::string& name) {
 }
 
 void Invocation::write_field(ObjectId id, const std::string& name, int index) {
-  const proto::FieldDefinition& field = get_field_definition(id, name);
-  const proto::Value value = read_field_value(state_, field, index);
+  const proto::FieldDefinition& field = get_field_definition(id, migrate_object(id), name);
+  const game::FieldAssignment assignment{&field, read_field_value(state_, field, index)};
   require_writable(id);
-  game::set_field(transaction_, id, field, value);
-  if (field.type() != proto::FieldDefinition::TYPE_TABLE) return;
-  assignment_log_.record_assignment(AssignmentLog::Cause::assignment, field,
-                                    lua_absindex(state_, index));
-  bound_tables_.record_assignment({id, &field}, lua_absindex(state_, index), value);
+  game::set_fields(transaction_, id, {&assignment, 1});
+  record_assignment(id, assignment, lua_absindex(state_, index));
+}
+
+void Invocation::write_fields(ObjectId id, const proto::Value::Table& table, int index) {
+  if (table.fields().empty()) return;
+  const proto::TypeDefinition* type = migrate_object(id);
+  push_contents(state_, index);
+  const auto push_field_value = [&](const std::string& name) {
+    push_string(state_, name);
+    lua_rawget(state_, -2);
+    return lua_gettop(state_);
+  };
+  std::vector<game::FieldAssignment> assignments;
+  assignments.reserve(table.fields().size());
+  for (const proto::Field& entry : table.fields()) {
+    const proto::FieldDefinition& field = get_field_definition(id, type, entry.name());
+    assignments.push_back(
+        {&field, read_field_value(state_, field, push_field_value(field.name()))});
+    lua_pop(state_, 1);
+  }
+  require_writable(id);
+  game::set_fields(transaction_, id, assignments);
+  for (const game::FieldAssignment& assignment : assignments) {
+    record_assignment(id, assignment, push_field_value(assignment.field->name()));
+    lua_pop(state_, 1);
+  }
+  lua_pop(state_, 1);
+}
+
+void Invocation::record_assignment(ObjectId id, const game::FieldAssignment& assignment,
+                                   int index) {
+  if (assignment.field->type() != proto::FieldDefinition::TYPE_TABLE) return;
+  assignment_log_.record_assignment(AssignmentLog::Cause::assignment, *assignment.field, index);
+  bound_tables_.record_assignment({id, assignment.field}, index, assignment.value);
 }
 
 const proto::TypeDefinition* Invocation::migrate_object(ObjectId id) {
@@ -106,8 +137,8 @@ void Invocation::finish_handler() {
 }
 
 const proto::FieldDefinition& Invocation::get_field_definition(ObjectId id,
+                                                               const proto::TypeDefinition* type,
                                                                const std::string& name) {
-  const proto::TypeDefinition* type = migrate_object(id);
   if (type == nullptr) {
     raise_error(state_,
                 fmt::format("object {} has no type that the world defines, so it has no field '{}'",
