@@ -31,14 +31,15 @@ raft::Options make_raft_options(Environment& environment, const ReplicaOptions& 
   return result;
 }
 
-// The replicas of a new shard take their first checkpoints at evenly spread positions. A restart
-// counts from the last checkpoint, which keeps that phase.
+// The replicas of a new or restored shard take their first checkpoints at evenly spread positions.
+// A restart counts from the last checkpoint, which keeps that phase.
 Checkpointer::Schedule make_schedule(const ReplicaOptions& options,
-                                     const raft::Membership& membership, LogIndex start_index) {
+                                     const raft::Membership& membership, Term start_term) {
   const std::uint64_t interval = options.checkpoint_interval_byte_count;
   Checkpointer::Schedule schedule{interval, interval, options.storage.segment_byte_count};
   const auto member = std::ranges::find(membership, options.address, &raft::Member::address);
-  if (start_index == LogIndex{} && member != membership.end()) {
+  // The first leader has term 2.
+  if (start_term <= Term{1} && member != membership.end()) {
     schedule.first_byte_count -= interval / membership.size() * (member - membership.begin());
   }
   return schedule;
@@ -75,7 +76,8 @@ class ReplicaProcess::Implementation final : public RecordLog {
               environment.get_time()),
         committer_(environment, node_, directory, std::move(replica.writer)),
         checkpointer_(environment, node_, authority_, directory, identity_.replica_id,
-                      make_schedule(options_, node_.get_membership(), get_applied_index())),
+                      make_schedule(options_, node_.get_membership(),
+                                    node_.get_snapshot_metadata(get_applied_index()).term)),
         peers_(
             environment, node_, options_.address, identity_.replica_id, identity_.cluster_id,
             [this](std::uint64_t cluster_id) {
