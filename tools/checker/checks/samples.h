@@ -34,6 +34,7 @@ enum class Series : std::uint8_t {
   system_memory,
   gateway_memory,
   replica_memory,
+  largest_replica_memory,
   simulation_memory,
   data_directory_size,  // The size of the largest one.
   history_cpu_seconds,  // As cpu_seconds, like backup_cpu_seconds.

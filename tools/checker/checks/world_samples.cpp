@@ -182,18 +182,22 @@ void collect_resources(const RunContext& context, SampleSet& samples) {
   for (const ResourceSample& usage : context.harness.resource_samples) {
     double system_mib = 0;
     double data_mib = 0;
+    double largest_replica_mib = 0;
     std::map<Role, double> role_mib;
     for (const ResourceSample::ProcessUsage& process : usage.processes) {
       if (process.process.role == Role::administrator) continue;
       const double resident_mib = static_cast<double>(process.resident_byte_count) / bytes_per_mib;
       system_mib += resident_mib;
       role_mib[process.process.role] += resident_mib;
+      if (process.process.role == Role::replica)
+        largest_replica_mib = std::max(largest_replica_mib, resident_mib);
       data_mib = std::max(data_mib, static_cast<double>(process.data_byte_count) / bytes_per_mib);
     }
     const Period instant{usage.time, usage.time};
     for (const auto& [series, mib] : {std::pair{Series::system_memory, system_mib},
                                       {Series::gateway_memory, role_mib[Role::gateway]},
                                       {Series::replica_memory, role_mib[Role::replica]},
+                                      {Series::largest_replica_memory, largest_replica_mib},
                                       {Series::simulation_memory, role_mib[Role::simulation]},
                                       {Series::data_directory_size, data_mib}}) {
       samples.add_sample(series, make_system_sample(context, instant, mib));

@@ -52,6 +52,7 @@
 // - recovery_growth_ms: That of the second listed fault minus that of the first.
 // - replica_rebuild_s: From a replica's restart until the harness sees it as a verified, current
 //   voter.
+// - replica_memory_peak_mib: The resident memory of the largest replica.
 // - system_cpu_cores_mean, system_memory_peak_mib: CPU time and resident memory of all server
 //   processes, read by the harness.
 // - system_cpu_us_per_player_second: The CPU microseconds of all server processes per second,
@@ -102,7 +103,7 @@ struct SampledMetric {
 };
 
 // clang-format off
-constexpr std::array<SampledMetric, 44> sampled_metrics{{
+constexpr std::array<SampledMetric, 45> sampled_metrics{{
     {"move_latency_p99_ms", Series::move_latency, Reduction::p99, Scope::steady},
     {"transaction_latency_p99_ms", Series::transaction_latency, Reduction::p99, Scope::steady},
     {"observer_latency_p99_ms", Series::observer_latency, Reduction::p99, Scope::steady},
@@ -124,6 +125,7 @@ constexpr std::array<SampledMetric, 44> sampled_metrics{{
     {"saved_state_changes_per_s", Series::state_changes, Reduction::ratio, Scope::steady},
     {"log_bytes_per_movement_event", Series::log_bytes, Reduction::ratio, Scope::all},
     {"system_cpu_cores_mean", Series::cpu_seconds, Reduction::ratio, Scope::all},
+    {"replica_memory_peak_mib", Series::largest_replica_memory, Reduction::maximum, Scope::all},
     {"system_memory_peak_mib", Series::system_memory, Reduction::maximum, Scope::all},
     {"history_cpu_cores_mean", Series::history_cpu_seconds, Reduction::ratio, Scope::all},
     {"history_memory_peak_mib", Series::history_memory, Reduction::maximum, Scope::all},
