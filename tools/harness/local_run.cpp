@@ -15,6 +15,7 @@
 #include "tools/harness/fault_injector.h"
 #include "tools/harness/gateway_certificate.h"
 #include "tools/harness/interruption.h"
+#include "tools/harness/offline_records.h"
 #include "tools/harness/operations_load.h"
 #include "tools/harness/progress.h"
 #include "tools/harness/resource_sampler.h"
@@ -187,7 +188,17 @@ RunOutcome run_on_cluster(Workload& workload, const std::filesystem::path& execu
   }
   initialize_cluster(directory.get_root(), deployment, workload.get_world().world);
   write_gateway_certificate(directory);
-  return ClusterRun(workload, executable, initial_executable, directory).run();
+  const std::size_t record_count = workload.get_scenario().offline.record_count;
+  if (record_count > 0) {
+    print_progress("setup", fmt::format("writing {} records", record_count));
+    add_offline_records(directory, record_count);
+  }
+  RunOutcome outcome = ClusterRun(workload, executable, initial_executable, directory).run();
+  if (record_count > 0) {
+    std::ranges::move(remove_offline_records(directory, record_count),
+                      std::back_inserter(outcome.crashes));
+  }
+  return outcome;
 }
 
 }  // namespace nimbara::bench

@@ -82,6 +82,7 @@ struct Inventory {
 struct OfflineCharacters {
   int character_count = 0;
   int items_per_character = 0;
+  int record_count = 0;  // Only a local run of one shard has them; see harness/offline_records.h.
 };
 
 // The name of the implicit zone that covers the whole city. It is not in Scenario::zones.

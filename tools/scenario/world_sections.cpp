@@ -60,7 +60,9 @@ void read_objects(const TableReader& root, Scenario& scenario) {
 
 void read_offline_characters(const TableReader& root, OfflineCharacters& offline) {
   constexpr double max_object_count = 20'000'000;
-  const TableReader table = root.get_table("offline", {"character_count", "items_per_character"});
+  const TableReader table =
+      root.get_table("offline", {"character_count", "items_per_character", "record_count"});
+  table.read("record_count", offline.record_count, {0, max_object_count});
   table.read("character_count", offline.character_count, {0, 1'000'000});
   table.read("items_per_character", offline.items_per_character, {0, max_held_object_count});
   if (offline.character_count * (offline.items_per_character + 1.0) > max_object_count) {
@@ -202,6 +204,8 @@ void read_world_sections(const TableReader& root, Scenario& scenario) {
   read_objects(root, scenario);
   read_inventory(root, scenario);
   read_offline_characters(root, scenario.offline);
+  if (scenario.offline.record_count > 0 && scenario.deployment.shard_count > 1)
+    root.fail("offline", "record_count needs a deployment of one shard");
   read_zones(root, scenario);
   read_paths(root, scenario);
   read_placements(root, scenario);
