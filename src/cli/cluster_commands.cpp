@@ -168,10 +168,7 @@ void serve_until_signal(LocalCluster& cluster, std::size_t bot_count,
                          deployment.replica_addresses.size(), deployment.simulation_node_count,
                          deployment.gateway_addresses.size(),
                          (cluster.get_directory().get_root() / "logs").string()));
-  std::optional<WorldWatcher> watcher;
-  if (world::has_world_files(cluster.get_directory().get_root())) {
-    watcher.emplace(cluster, credentials);
-  }
+  WorldWatcher watcher(cluster, credentials);
   const std::filesystem::path& root = cluster.get_directory().get_root();
   const bool runs_console = !cluster.get_process_ids(console_process.role).empty();
   // A console that was killed has left its former address there.
@@ -183,7 +180,7 @@ void serve_until_signal(LocalCluster& cluster, std::size_t bot_count,
   cluster.start_all();
   Supervisor supervisor(cluster);
   if (!wait_until_serving(cluster, credentials, supervisor, signals)) return;
-  if (watcher) poll_watcher(*watcher, supervisor, /*is_serving=*/false);
+  poll_watcher(watcher, supervisor, /*is_serving=*/false);
   std::optional<std::string> console_login;
   while (runs_console && !supervisor.has_console_exited() &&
          !(console_login = describe_console_login(root))) {
@@ -207,7 +204,7 @@ void serve_until_signal(LocalCluster& cluster, std::size_t bot_count,
       console_login = describe_console_login(root);
       if (console_login) print_line(*console_login);
     }
-    if (watcher) poll_watcher(*watcher, supervisor, /*is_serving=*/true);
+    poll_watcher(watcher, supervisor, /*is_serving=*/true);
   }
 }
 

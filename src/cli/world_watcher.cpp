@@ -20,6 +20,7 @@ WorldWatcher::WorldWatcher(const LocalCluster& cluster, const net::Credentials& 
     : directory_(cluster.get_directory().get_root()),
       updater_(cluster.get_deployment().list_shard_addresses(), credentials),
       seen_fingerprint_(world::get_source_fingerprint(directory_)) {
+  if (!applies_files_) handled_fingerprint_ = seen_fingerprint_;
   for (const ProcessId id : cluster.get_process_ids(Role::simulation)) {
     const auto path = cluster.get_directory().get_log_file(get_process_name(id));
     log_offsets_[path] = std::filesystem::exists(path) ? std::filesystem::file_size(path) : 0;
@@ -40,6 +41,14 @@ void WorldWatcher::apply_saved_files() {
   // An editor may rename a file before it writes the new one, or save several files at once.
   const bool is_stable = std::exchange(seen_fingerprint_, fingerprint) == fingerprint;
   if (!is_stable || fingerprint == handled_fingerprint_) return;
+  if (!applies_files_) {
+    handled_fingerprint_ = fingerprint;
+    std::cout << fmt::format(
+        "The world files have changed, but `up` started without {} and does not apply them. Once "
+        "all of them are complete, run `nimbara apply {}`, or restart `up`.\n",
+        world::main_file_name, directory_.string());
+    return;
+  }
   try {
     const world::SourceFiles files = world::read_source_files(directory_);
     if (world::get_source_fingerprint(directory_) != fingerprint) return;

@@ -7,6 +7,9 @@
 namespace nimbara::cli {
 
 // Applies the world files at first and after each save, and prints the output of scripts.
+// If the directory has none at the start, as after a restore, it only reports the files that
+// appear: it can't tell a copy in progress from a whole world, and a missing file would remove its
+// scripts.
 class WorldWatcher {
  public:
   // Create it before the nodes start: it skips their earlier output.
@@ -25,8 +28,9 @@ class WorldWatcher {
   std::filesystem::path directory_;
   WorldUpdater updater_;
   world::LevelBuilder levels_ = make_level_builder(directory_);
+  bool applies_files_ = world::has_world_files(directory_);
   std::string seen_fingerprint_;     // At the previous poll.
-  std::string handled_fingerprint_;  // Applied or refused.
+  std::string handled_fingerprint_;  // Applied, refused or reported.
   // The barrier of a saved edit that is not in effect yet.
   std::optional<world::EditBarrier> barrier_;
   std::set<std::string> warned_paths_;
