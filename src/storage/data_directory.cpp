@@ -15,6 +15,11 @@ constexpr std::string_view damaged_extension = ".damaged";
 constexpr std::size_t checkpoint_generation_count = 2;
 constexpr std::size_t max_spare_count = 8;
 
+class ArchiveError : public IoError {
+ public:
+  using IoError::IoError;
+};
+
 bool is_replica_file(const std::string& name) {
   return name == identity_file_name || name.ends_with(segment_extension) ||
          name.ends_with(checkpoint_extension);
@@ -116,12 +121,18 @@ void DataDirectory::trim(std::uint64_t replica_id, std::optional<LogIndex> reade
   const auto indexes = list_files(checkpoint_extension);
   if (indexes.size() < checkpoint_generation_count) return;
   const std::size_t obsolete_count = indexes.size() - checkpoint_generation_count;
-  for (const std::uint64_t index : std::span(indexes).first(obsolete_count)) {
-    const Path path = make_path(index, checkpoint_extension);
-    archive_file(replica_id, path, std::nullopt);
-    file_system_.remove_file(path);
+  try {
+    for (const std::uint64_t index : std::span(indexes).first(obsolete_count)) {
+      const Path path = make_path(index, checkpoint_extension);
+      archive_file(replica_id, path, std::nullopt);
+      file_system_.remove_file(path);
+    }
+    trim_segments(replica_id, LogIndex{indexes[obsolete_count]}, reader_index);
+  } catch (const ArchiveError& error) {
+    // The replicas' archives often share a volume, so an exit would end all of them.
+    spdlog::error("cannot write to the archive: {}; {} is not trimmed until that succeeds",
+                  error.what(), options_.data_directory.string());
   }
-  trim_segments(replica_id, LogIndex{indexes[obsolete_count]}, reader_index);
 }
 
 void DataDirectory::extend_spare_segment(std::uint64_t byte_count) const {
@@ -216,10 +227,14 @@ void DataDirectory::archive_file(std::uint64_t replica_id, const Path& path,
                                  std::optional<std::uint64_t> byte_count) const {
   if (options_.archive_directory.empty()) return;
   const Path directory = get_history_directories(replica_id).back();
-  file_system_.create_directory(directory);
   const auto file = file_system_.open_file(path, OpenMode::read);
-  write_file_atomically(file_system_, directory / path.filename(),
-                        file->read_at(0, byte_count.value_or(file->get_size())));
+  const std::string bytes = file->read_at(0, byte_count.value_or(file->get_size()));
+  try {
+    file_system_.create_directory(directory);
+    write_file_atomically(file_system_, directory / path.filename(), bytes);
+  } catch (const IoError& error) {
+    throw ArchiveError(error.what());
+  }
 }
 
 // The segment's name is durably gone before the writer can find the spare and overwrite it, and

@@ -52,6 +52,24 @@ TEST(DataDirectoryTest, TrimmingBoundsFilesAndArchivesCheckpoints) {
   EXPECT_EQ(merge_numbered_files(disk.file_system, directories, checkpoint_extension).size(), 21U);
 }
 
+TEST(DataDirectoryTest, FailedArchiveWriteKeepsFilesForTheNextTrim) {
+  TestDisk disk;
+  for (std::uint64_t index = 20; index <= 400; index += 20) {
+    disk.append_entries(index - 19, index);
+    disk.store_checkpoint(make_position(index));
+    disk.file_system.fail_after(index / 20 % 2, std::errc::no_space_on_device);
+    disk.directory.trim(test_replica_id);
+    disk.file_system.clear_faults();
+  }
+  EXPECT_EQ(disk.list_files(checkpoint_extension).size(), 21U);
+
+  disk.directory.trim(test_replica_id);
+
+  EXPECT_THAT(disk.list_files(checkpoint_extension), ElementsAre(380, 400));
+  EXPECT_LE(disk.list_files(segment_extension).size(), 9U);
+  EXPECT_EQ(disk.directory.make_history_reader(test_replica_id).scan_log().entries.size(), 400U);
+}
+
 TEST(DataDirectoryTest, TrimmingKeepsRetainedSize) {
   TestDisk disk;
   disk.append_entries(1, 12);
