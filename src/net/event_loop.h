@@ -36,6 +36,8 @@ struct HostOptions {
   // Dialling a key connects to its value instead, which puts a proxy or a tunnel into that link.
   std::map<std::string, std::string> dial_overrides;
   HostObserver* observer = nullptr;
+  // Gets the cause of each dial that ends without handle_connect, before its handle_disconnect.
+  std::function<void(const std::string& cause)> handle_dial_failure;
   // If a background job still runs this long after the host has stopped, the program exits with 1.
   std::optional<Duration> background_stop_timeout;
 };

@@ -381,6 +381,7 @@ void SocketHost::handle_failure(ConnectionId id, const std::string& cause, bool 
               "{} connection {} ended: {}", link->is_accepted ? "accepted" : "dialled",
               to_number(id), cause);
   if (link->is_accepted && !link->is_established) return;
+  if (!link->is_established && options_.handle_dial_failure) options_.handle_dial_failure(cause);
   request_poll();
   process_->handle_disconnect(id);
 }

@@ -2,8 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <deque>
 #include <future>
+#include <set>
 
 #include "auth/token.h"
 #include "client.h"
@@ -33,7 +35,9 @@ class ActionSender::Implementation final : public Process, private ClientObserve
       : gateway_addresses_(std::move(gateway_addresses)),
         read_token_secret_(std::move(read_token_secret)),
         log_(log),
-        host_(loop_.add_host()) {
+        host_(loop_.add_host({.handle_dial_failure = [this](const std::string& cause) {
+          dial_errors_.insert(cause);
+        }})) {
     for (Operation& operation : log_.list_pending()) {
       if (operation.actor == ObjectId{}) {
         log_.finish_operation(operation.id, unknown_result);
@@ -66,6 +70,7 @@ class ActionSender::Implementation final : public Process, private ClientObserve
     if (needs_login && host_.get_time() >= next_login_time_) start_login();
     if (is_logged_in()) drop_lost_results();
     send_submissions();
+    in_flight_count_ = sent_operations_.size();
     Instant deadline = client_ ? client_->poll() : Instant::max();
     if (needs_login || (client_ && client_->is_finished())) {
       deadline = std::min(deadline, next_login_time_);
@@ -155,8 +160,10 @@ class ActionSender::Implementation final : public Process, private ClientObserve
   [[nodiscard]] std::string describe_delay() const {
     if (is_logged_in()) return fmt::format("{} actions await their results", max_action_window);
     if (gateway_addresses_.empty()) return "the console knows no gateway; start it with --gateways";
+    std::set<std::string> causes = dial_errors_;
+    if (!session_error_.empty()) causes.insert(session_error_);
     return fmt::format("the console is not logged in at {}{}", fmt::join(gateway_addresses_, ", "),
-                       session_error_.empty() ? "" : " (" + session_error_ + ")");
+                       causes.empty() ? "" : fmt::format(" ({})", fmt::join(causes, "; ")));
   }
 
   void require_complete_keys() const {
@@ -218,8 +225,10 @@ class ActionSender::Implementation final : public Process, private ClientObserve
   std::optional<Client> client_;
   Instant next_login_time_;
   std::string session_error_;
-  std::deque<Submission> submissions_;     // By deadline.
-  std::deque<Operation> sent_operations_;  // Without an action result; ascending sequences.
+  std::set<std::string> dial_errors_;             // Since submissions_ was last empty.
+  std::deque<Submission> submissions_;            // By deadline.
+  std::deque<Operation> sent_operations_;         // Without an action result; ascending sequences.
+  std::atomic<std::size_t> in_flight_count_ = 0;  // The size of sent_operations_ at the last poll.
   std::shared_future<void> result_;
 };
 
@@ -235,6 +244,7 @@ std::int64_t ActionSender::submit_operation(Operation operation, Instant deadlin
   std::future<std::int64_t> id = submission->id.get_future();
   implementation_->loop_.post([sender = implementation_.get(), submission] {
     std::deque<Submission>& queue = sender->submissions_;
+    if (queue.empty()) sender->dial_errors_.clear();
     const auto next =
         std::ranges::upper_bound(queue, submission->deadline, {}, &Submission::deadline);
     queue.insert(next, std::move(*submission));
@@ -243,6 +253,8 @@ std::int64_t ActionSender::submit_operation(Operation operation, Instant deadlin
   while (id.wait_for(100ms) != std::future_status::ready) check_running();
   return id.get();
 }
+
+std::size_t ActionSender::get_in_flight_count() const { return implementation_->in_flight_count_; }
 
 void ActionSender::check_running() const {
   const std::shared_future<void> result = implementation_->result_;

@@ -21,6 +21,8 @@ class ActionSender {
   // Saves and sends `operation`, and returns its id; or returns the id of the operation that has
   // its idempotency key. Throws ApiError, with nothing saved, if it is not sent by `deadline`.
   [[nodiscard]] std::int64_t submit_operation(Operation operation, Instant deadline);
+  // Returns the number of sent actions without a result, of at most max_action_window.
+  [[nodiscard]] std::size_t get_in_flight_count() const;
   // Rethrows the error that has stopped the thread, if any.
   void check_running() const;
 
