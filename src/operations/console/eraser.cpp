@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "core/limits.h"
 #include "game/actions/erasure.h"
 #include "operations/console/api_error.h"
 #include "operations/history/follower/city_snapshot.h"
@@ -14,8 +15,9 @@ namespace {
 constexpr Duration min_pass_interval = 100ms;
 constexpr Duration max_pass_interval = 10min;
 constexpr Duration command_timeout = 2s;
-// Stays below the gateway's rate limit, and leaves most of it to the staff's other commands.
-constexpr Duration command_interval = 20ms;
+// Leaves the rest of the console's action window to the staff's other commands.
+constexpr std::size_t max_in_flight_count = max_action_window * 3 / 4;
+constexpr Duration window_poll_interval = 2ms;
 // Their ids fit one action.
 constexpr std::size_t max_pass_character_count = 256;
 constexpr auto eraser_name = "local:console";
@@ -100,7 +102,10 @@ void Eraser::send_commands(const std::set<ObjectId>& characters, const std::set<
     operation.action.set_target(to_number(target));
     operation.arguments = nlohmann::json{{"id", std::to_string(to_number(target))}}.dump();
     std::ignore = sender_.submit_operation(operation, Instant::clock::now() + command_timeout);
-    if (!sleep_for(command_interval, stop)) return;
+    while (sender_.get_in_flight_count() >= max_in_flight_count &&
+           sleep_for(window_poll_interval, stop)) {
+    }
+    if (stop.stop_requested()) return;
   }
 }
 
