@@ -9,14 +9,18 @@ namespace {
 constexpr Duration max_timely_delay = 750ms;
 // Between the two late steps. A full window would repeat the first one's delay.
 constexpr std::size_t max_probing_step_count = 3;
+// These keep the lowest clock rate while a commit takes up to 1.8 s. A log that can't save even
+// that rate would only hold a larger window as a queue ahead of the inputs.
+constexpr std::size_t max_throttled_step_count = 4;
 
 }  // namespace
 
 void StepWindow::record_step(Sequence sequence, Instant now) { steps_.push_back({sequence, now}); }
 
 bool StepWindow::is_full() const {
-  const bool is_probing = late_save_time_ && slot_count_per_step_ == 1;
-  return steps_.size() >= (is_probing ? max_probing_step_count : max_unsaved_step_count);
+  if (!late_save_time_) return steps_.size() >= max_unsaved_step_count;
+  return steps_.size() >=
+         (slot_count_per_step_ == 1 ? max_probing_step_count : max_throttled_step_count);
 }
 
 void StepWindow::remove_saved_steps(Sequence saved_sequence, Instant now) {

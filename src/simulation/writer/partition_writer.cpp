@@ -176,7 +176,7 @@ void PartitionWriter::flush_transactions() {
 }
 
 void PartitionWriter::mark_overdue() {
-  if (!has_unsent_changes()) return;
+  if (!has_unsent_changes() || context_.is_log_late()) return;
   const Duration interval = context_.step_duration / flush_phase_count;
   const Duration next_phase_time = (context_.get_world_time() / interval + 1) * interval;
   flush_time_ = std::min(flush_time_, context_.clock.get_instant(next_phase_time));

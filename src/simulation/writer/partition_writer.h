@@ -104,7 +104,8 @@ class PartitionWriter {
   [[nodiscard]] bool can_change_early(ObjectId root) const;
   // Sends the collected transactions, if any, as BATCH_ACTIONS.
   void flush_transactions();
-  // The batch has an action that missed its step. Flush it at get_flush_time.
+  // The batch has an action that missed its step. Flush it at get_flush_time, unless the log is
+  // late: further records would bypass the StepWindow, and lengthen its queue.
   void mark_overdue();
   // The batch has a player's action. If the log can afford another record, flush it at
   // get_flush_time.

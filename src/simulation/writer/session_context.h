@@ -18,8 +18,9 @@ class PartitionWriter;
 struct SessionContext {
   // Repetitions would add to the load of a leader that has yet to read the first request.
   [[nodiscard]] Duration scale_request_interval(Duration interval) const {
-    return log_delay < 250ms ? interval : std::clamp<Duration>(log_delay / 4, interval, 250ms);
+    return is_log_late() ? std::clamp<Duration>(log_delay / 4, interval, 250ms) : interval;
   }
+  [[nodiscard]] bool is_log_late() const { return log_delay >= 250ms; }
   Environment& environment;
   const WorldClock& clock;
   const game::ObstacleGrid& saved_doors;
