@@ -37,6 +37,8 @@ class GatewayConnection {
   [[nodiscard]] Duration get_max_delay() const { return max_delay_; }
   // Returns the round trip of a standby's latest answer.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
+  // Whether a standby has yet to answer a ping.
+  [[nodiscard]] bool is_ping_pending() const { return ping_time_.has_value(); }
   // The size of the largest recent message.
   [[nodiscard]] std::size_t get_peak_byte_count() const { return peak_byte_count_; }
   // Whether it has carried a welcome since it became the active connection.

@@ -107,8 +107,8 @@ class GatewayPair {
   Instant candidate_time_;                  // The time of the next search for a better standby.
   std::optional<Instant> next_trial_time_;  // Set during a stall.
   std::optional<Instant> trial_end_time_;   // Set if the latest candidate is a trial candidate.
-  SwitchCause switch_cause_ = SwitchCause::thread;  // Of the next welcome.
-  std::string faulty_address_;  // Of the gateway that the client last left for a fault.
+  SwitchCause switch_cause_ = SwitchCause::thread;  // The cause of the next welcome.
+  std::string faulty_address_;  // The gateway that the client last left for a fault.
   RedialSchedule redials_;
   std::uint32_t login_id_ = static_cast<std::uint32_t>(environment_.draw_random_number());
   std::optional<proto::SessionProof> proof_;

@@ -10,6 +10,7 @@ constexpr Duration active_ping_interval = 500ms;
 constexpr Duration standby_ping_interval = 2s;
 // The interval of a standby's pings beside a slow gateway.
 constexpr Duration comparison_interval = 300ms;
+constexpr int round_trips_per_comparison = 4;  // So the pings cost an overloaded standby little.
 // For an established connection with no better alternative.
 constexpr Duration abandon_timeout = 15s;
 // Longer than an election. The spread and the growing interval limit the dials in a log outage.
@@ -60,8 +61,11 @@ Instant GatewayPair::check_standby(Instant now) {
     drop_standby("the gateway is silent", standby_->is_authenticated());
     return Instant::max();
   }
+  const bool is_comparing = active_ && active_->is_slow() && !standby_->is_ping_pending();
   const Duration interval =
-      active_ && active_->is_slow() ? comparison_interval : standby_ping_interval;
+      is_comparing ? std::clamp(round_trips_per_comparison * standby_->get_round_trip(),
+                                comparison_interval, standby_ping_interval)
+                   : standby_ping_interval;
   if (now >= standby_->get_ping_time(interval)) standby_->send_ping(shard_);
   return std::min(abandon_time, standby_->get_ping_time(interval));
 }

@@ -1,19 +1,18 @@
 // Replicas and gateways that lack CPU time or capacity.
 
-#include <gtest/gtest-spi.h>
-
 #include "tests/simulator/scripted_city.h"
 
 namespace nimbara {
 namespace {
 
 // 20 players each send 10 actions per second for 15 s. Returns the longest wait for a result.
-Duration measure_longest_wait(const std::function<void(ScriptedCity&)>& start_overload) {
+Duration measure_longest_wait(std::uint64_t seed,
+                              const std::function<void(ScriptedCity&)>& start_overload) {
   WorldBuilder builder = make_uniform_world();
   std::vector<ObjectId> characters(20);
   for (ObjectId& id : characters) id = builder.add_character(make_pose(50, 50), 1'000);
   const ObjectId payee = builder.add_character(make_pose(50, 50), 0);
-  ScriptedCity city(1, builder.get_world(), characters);
+  ScriptedCity city(seed, builder.get_world(), characters);
   city.cluster.run_for(2s);
   start_overload(city);
   std::vector<std::deque<std::pair<std::uint64_t, Duration>>> pending_actions(characters.size());
@@ -34,8 +33,10 @@ Duration measure_longest_wait(const std::function<void(ScriptedCity&)>& start_ov
   return longest_wait;
 }
 
-TEST(OverloadTest, InputWaitsAtMostFiveSecondsForAnOverloadedLeader) {
-  const Duration longest_wait = measure_longest_wait([](ScriptedCity& city) {
+using InputWaitTest = testing::TestWithParam<std::uint64_t>;
+
+TEST_P(InputWaitTest, IsAtMostFiveSecondsForAnOverloadedLeader) {
+  const Duration longest_wait = measure_longest_wait(GetParam(), [](ScriptedCity& city) {
     for (const SimulatedCity::Replica& replica : city.replicas)
       replica.host->clock_read_duration = 8ms;
   });
@@ -43,14 +44,15 @@ TEST(OverloadTest, InputWaitsAtMostFiveSecondsForAnOverloadedLeader) {
   RecordProperty("longest_wait_ms", longest_wait / 1ms);
 }
 
-// Expected to fail: see docs/known-issues.md.
-TEST(OverloadTest, KnownDefectInputWaitsForOverloadedGateways) {
-  const Duration longest_wait = measure_longest_wait([](ScriptedCity& city) {
+TEST_P(InputWaitTest, IsAtMostFiveSecondsForOverloadedGateways) {
+  const Duration longest_wait = measure_longest_wait(GetParam(), [](ScriptedCity& city) {
     for (SimulatedHost* gateway : city.gateways) gateway->clock_read_duration = 8ms;
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest_wait, 5s), "longest_wait");
+  EXPECT_LE(longest_wait, 5s);
   RecordProperty("longest_wait_ms", longest_wait / 1ms);
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, InputWaitTest, testing::Values(1, 2, 3, 4));
 
 class EndObserver final : public ClientObserver {
  public:

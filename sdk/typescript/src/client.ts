@@ -430,9 +430,8 @@ export class Client extends Emitter<ClientEvents> {
       this.#requestLogout();
     }
 
-    if (previous && welcome) {
-      this.emit("connection", { type: "switched", address: this.activeGateway ?? "", detail: "" });
-    }
+    const detail = welcome && this.#gateways.takeSwitchCause();
+    if (previous && detail) this.emit("connection", { type: "switched", address: this.activeGateway ?? "", detail });
     if (isWorldNew) this.emit("world", world);
     if (previous && areWorldFieldsNew) this.emit("worldFields", this.worldFields);
     for (const object of changes.removed) this.emit("remove", object);

@@ -94,6 +94,11 @@ export class GatewayConnection {
     return this.receiveTime - this.logSilence;
   }
 
+  /** Whether a standby has yet to answer a ping. */
+  get isPingPending(): boolean {
+    return this.#pingTime !== undefined;
+  }
+
   /** Returns when the next ping is due, if no other message is sent. */
   getPingTime(interval: number): number {
     if (!this.isConnected) return Infinity;

@@ -8,7 +8,7 @@ import type * as proto from "./protocol.js";
 import { RedialSchedule } from "./redial_schedule.js";
 import { ResumePoint } from "./resume_point.js";
 import { decodeEndReason, type SessionEndReason } from "./session_end.js";
-import { SwitchPolicy } from "./switch_policy.js";
+import { type SwitchCause, SwitchPolicy } from "./switch_policy.js";
 import { type Credentials, TokenSource } from "./token_source.js";
 import type { WebSocketConstructor } from "./web_socket.js";
 
@@ -16,6 +16,7 @@ export interface ConnectionEvent {
   type: "switched" | "active_closed" | "standby_ready" | "standby_closed";
   /** The address of the gateway. */
   address: string;
+  /** Why the connection closed, or the cause of the switch. */
   detail: string;
 }
 
@@ -52,6 +53,7 @@ const PROTOCOL_VERSION = 3;
 const ACTIVE_PING_INTERVAL = 500;
 const STANDBY_PING_INTERVAL = 2000;
 const COMPARISON_INTERVAL = 300; // The interval of a standby's pings beside a slow gateway.
+const ROUND_TRIPS_PER_COMPARISON = 4; // So the pings cost an overloaded standby little.
 const CONNECT_TIMEOUT = 2000;
 const ABANDON_TIMEOUT = 15_000;
 // After it the player waits for the missing standby, so that is dialled like an active connection.
@@ -101,6 +103,8 @@ export class GatewayPair implements SocketListener {
   #shard = 0; // The shard of the character, according to the active gateway.
   #acceptsRedirect = true;
   #isRedirected = false;
+  #switchCause: SwitchCause = "thread"; // The cause of the next welcome.
+  #faultyAddress?: string; // The gateway that the client last left for a fault.
   #timer?: ReturnType<typeof setTimeout>;
   #timerTime = Infinity;
 
@@ -133,6 +137,13 @@ export class GatewayPair implements SocketListener {
   /** Returns the detail of a timeout with its possible cause, such as an untrusted certificate. */
   appendSocketError(detail: string): string {
     return this.#lastSocketError ? `${detail}; last socket error: ${this.#lastSocketError}` : detail;
+  }
+
+  /** Call it once for each welcome. */
+  takeSwitchCause(): SwitchCause {
+    const cause = this.#switchCause;
+    this.#switchCause = "thread";
+    return cause;
   }
 
   /** Sends on the active connection, if there is one. */
@@ -264,7 +275,8 @@ export class GatewayPair implements SocketListener {
       this.#standby?.sendPing(this.#shard);
     }
     // Right after a frame, the new gateway has almost a whole slot until the next one.
-    if (this.#policy.takeSwap(active)) this.#swapConnections();
+    const cause = this.#policy.takeSwap(active);
+    if (cause) this.#swapConnections(cause);
   }
 
   #handleQueueStatus(status: proto.QueueStatus): void {
@@ -308,10 +320,19 @@ export class GatewayPair implements SocketListener {
     });
   }
 
+  // Call it before the standby takes over.
+  #recordSwitch(cause: SwitchCause): void {
+    const isPlanned = cause === "advice" || cause === "session_count";
+    const isReturn = isPlanned && this.#standby?.advertisedAddress === this.#faultyAddress;
+    this.#switchCause = isReturn ? "recovery" : cause;
+    this.#faultyAddress = isPlanned || !this.#proof ? undefined : this.#active?.advertisedAddress;
+  }
+
   // Both connections stay open.
-  #swapConnections(): void {
+  #swapConnections(cause: SwitchCause): void {
     this.#policy.forgetStandby();
     if (!this.#active || !this.#standby?.isAuthenticated) return;
+    this.#recordSwitch(cause);
     this.#active.sendDeactivation();
     [this.#active, this.#standby] = [this.#standby, this.#active];
     this.#activateConnection(this.#active);
@@ -340,6 +361,7 @@ export class GatewayPair implements SocketListener {
         this.#listener.handleConnectionEvent?.({ type: "standby_closed", address, detail });
       return;
     }
+    this.#recordSwitch("closed");
     [this.#active, this.#standby] = [this.#standby, undefined];
     if (this.#active?.isConnected) this.#activateConnection(this.#active);
     if (dropped.hasWelcome) this.#redials.restartBackoff();
@@ -409,7 +431,7 @@ export class GatewayPair implements SocketListener {
       this.#policy.recordTimeout(active, now);
       this.#chooser.avoidGateway(active.advertisedAddress, FAILURE_AVOIDANCE);
       if (now < abandonTime) {
-        this.#swapConnections();
+        this.#swapConnections("silence");
       } else {
         ++this.#redials.timeoutCount;
         this.#dropConnection(active, "the gateway or its link to the log is silent");
@@ -427,7 +449,9 @@ export class GatewayPair implements SocketListener {
       this.#dropConnection(standby, "the gateway is silent");
       return Infinity;
     }
-    const interval = this.#active?.isSlow ? COMPARISON_INTERVAL : STANDBY_PING_INTERVAL;
+    const comparisonInterval = Math.max(COMPARISON_INTERVAL, ROUND_TRIPS_PER_COMPARISON * standby.roundTrip);
+    const isComparing = this.#active?.isSlow && !standby.isPingPending;
+    const interval = Math.min(isComparing ? comparisonInterval : Infinity, STANDBY_PING_INTERVAL);
     if (now >= standby.getPingTime(interval)) standby.sendPing(this.#shard);
     return Math.min(this.#getAbandonTime(standby), standby.getPingTime(interval));
   }

@@ -11,6 +11,10 @@ const FRAGMENT_BYTE_COUNT = 8000;
 // round trip and three times its delay.
 const MIN_SWITCH_DELAY = 30;
 const MAX_SWITCH_DELAY = 750;
+// A standby that answers late, and reports that it is the cause, is overloaded. The active gateway
+// is then probably only that too, and an activation would lengthen both backlogs.
+const BACKLOG_DELAY_FACTOR = 4;
+const MAX_BACKLOG_DELAY = 2000;
 const MAX_HEALTHY_LOG_SILENCE = 50;
 const MIN_STANDBY_LEAD = 150;
 // A gateway that only waits for the log still sends heartbeats. One that has sent nothing for this
@@ -37,6 +41,9 @@ const MAX_DEPARTURE_INTERVAL = 64_000;
 const MAX_MOVE_DELAY = 3000;
 const MIN_MOVE_INTERVAL = 5000;
 
+/** The `detail` of a "switched" event. docs/reference/protocol.md describes each value. */
+export type SwitchCause = "thread" | "closed" | "silence" | "slow" | "advice" | "recovery" | "session_count";
+
 interface StandbyState {
   isProbePending?: boolean;
   isSwapDue?: boolean;
@@ -48,6 +55,12 @@ interface StandbyState {
 
 function getStandbyDelay(standby: GatewayConnection): number {
   return standby.maxDelay + standby.roundTrip;
+}
+
+function chooseSwitchDelay(standby: GatewayConnection, hasActiveFailed: boolean): number {
+  const backlog = Math.min(standby.roundTrip, standby.maxDelay);
+  const delay = MIN_SWITCH_DELAY + standby.roundTrip + (hasActiveFailed ? 0 : 3 * standby.maxDelay);
+  return Math.max(Math.min(delay, MAX_SWITCH_DELAY), Math.min(BACKLOG_DELAY_FACTOR * backlog, MAX_BACKLOG_DELAY));
 }
 
 export class SwitchPolicy {
@@ -113,8 +126,7 @@ export class SwitchPolicy {
     if (!(isUsable || hasActiveFailed) || standby.progressTime < active.progressTime + MIN_STANDBY_LEAD) {
       state.lead = undefined;
     } else if (state.isProbePending && !state.lead) {
-      const delay = MIN_SWITCH_DELAY + standby.roundTrip + (hasActiveFailed ? 0 : 3 * standby.maxDelay);
-      state.lead = { startTime: now, switchTime: now + Math.min(delay, MAX_SWITCH_DELAY) };
+      state.lead = { startTime: now, switchTime: now + chooseSwitchDelay(standby, hasActiveFailed) };
       active.sendPing(shard, 0);
     }
     state.isProbePending = state.isSwapDue = false;
@@ -125,14 +137,14 @@ export class SwitchPolicy {
     state.isSwapDue = !heartbeat.isRecovering && this.#decideRebalancing(active, standby);
   }
 
-  /** Returns whether a planned swap is due. Call it after each message of `active`. */
-  takeSwap(active: GatewayConnection): boolean {
+  /** Returns the cause of a planned swap that is due. Call it after each message of `active`. */
+  takeSwap(active: GatewayConnection): SwitchCause | undefined {
     const { isSwapDue, departure } = this.#standby;
     const now = active.receiveTime;
-    if (isSwapDue) return true;
-    if (!departure || now < departure.time) return false;
+    if (isSwapDue) return this.#chooser.hasAdvice ? "advice" : "session_count";
+    if (!departure || now < departure.time) return undefined;
     this.#standby.departure = undefined;
-    if (active.minDelay <= departure.threshold) return false;
+    if (active.minDelay <= departure.threshold) return undefined;
     const isRepeated =
       this.#departureInterval > 0 && now <= this.#departureTime + MAX_DEPARTURE_INTERVAL;
     this.#departureInterval = isRepeated
@@ -141,7 +153,7 @@ export class SwitchPolicy {
     this.#departureTime = now + this.#departureInterval * (1 + Math.random() / 2);
     // After a repeated departure, an early return would probably cause the next one.
     this.moveTime = Math.max(this.moveTime, now + (isRepeated ? MAX_DEPARTURE_INTERVAL : MIN_MOVE_INTERVAL));
-    return true;
+    return "slow";
   }
 
   /**

@@ -14,7 +14,7 @@ bool is_allowlist_required(const proto::WorldDefinition& definition) {
 
 std::optional<Denial> find_denial(const Object& character, const TokenClaims& claims,
                                   std::uint64_t login_epoch, bool is_allowlist_required,
-                                  WallTime now) {
+                                  Environment& environment) {
   using Close = proto::FromGateway::Close;
   proto::ControllerState state;
   if (!state.ParseFromString(character.data->controller_state())) state.Clear();
@@ -26,7 +26,9 @@ std::optional<Denial> find_denial(const Object& character, const TokenClaims& cl
     return Denial{Close::REASON_TOKEN_REJECTED,
                   "the token has claim 'service', but the account belongs to a player"};
   }
-  if (access.ban_expiry_wall_time_us() > to_microseconds(now.time_since_epoch())) {
+  if (access.ban_expiry_wall_time_us() != 0 &&
+      access.ban_expiry_wall_time_us() >
+          to_microseconds(environment.get_wall_time().time_since_epoch())) {
     const std::time_t expiry_time = access.ban_expiry_wall_time_us() / 1'000'000;
     return Denial{Close::REASON_BANNED, fmt::format("banned until {:%F %T} UTC: {}",
                                                     fmt::gmtime(expiry_time), access.ban_reason())};

@@ -20,7 +20,8 @@ struct Denial {
 // `login_epoch` is that of the session, or 0 before its login.
 [[nodiscard]] std::optional<Denial> find_denial(const Object& character, const TokenClaims& claims,
                                                 std::uint64_t login_epoch,
-                                                bool is_allowlist_required, WallTime now);
+                                                bool is_allowlist_required,
+                                                Environment& environment);
 
 // Ends a login whose character the log has no capacity to register, wake or queue.
 void refuse_for_capacity(PlayerChannel& channel);

@@ -83,9 +83,9 @@ std::vector<CharacterManager::Character> CharacterManager::read_characters() con
 bool CharacterManager::check_access(std::span<const Character> characters) {
   if (!characters.empty() && characters.front().object == nullptr) return true;
   const Object new_character{.data = std::make_shared<const proto::ObjectData>()};
-  const std::optional<Denial> denial = find_denial(
-      characters.empty() ? new_character : *characters.front().object, claims_, 0,
-      context_.definition.is_allowlist_required(), context_.environment.get_wall_time());
+  const std::optional<Denial> denial =
+      find_denial(characters.empty() ? new_character : *characters.front().object, claims_, 0,
+                  context_.definition.is_allowlist_required(), context_.environment);
   if (denial) channel_.close_connection(denial->reason, denial->detail);
   return !denial;
 }

@@ -387,9 +387,10 @@ void PlayerConnection::send_heartbeat(Instant now, std::optional<std::size_t> pa
   proto::FromGateway::Heartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat = feed.monitor.make_heartbeat(now);
   // The client measures a standby's round trip itself. A lack of room must not delay a failover.
-  const DelayRange delays = padding_byte_count
-                                ? context_.load.delays.get_measured_delays(feed.shard)
-                                : context_.load.delays.get_delays(feed.shard);
+  DelayRange delays = padding_byte_count ? context_.load.delays.get_measured_delays(feed.shard)
+                                         : context_.load.delays.get_delays(feed.shard);
+  // The measured delay shows a backlog only after the next poll.
+  delays.maximum = std::max(delays.maximum, context_.feeds.links.get_backlog(now));
   write_delays(delays, session_ ? channel_.get_min_round_trip() : Duration{}, heartbeat);
   heartbeat.set_is_slow(
       session_ ? context_.load.is_departure_advised(feed.shard, session_->get_character())

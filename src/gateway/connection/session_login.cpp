@@ -59,9 +59,9 @@ bool SessionLogin::try_complete_login(const Object& character) {
 }
 
 bool SessionLogin::check_access(const Object& character) {
-  const std::optional<Denial> denial = find_denial(
-      character, claims_, proof_ ? proof_->login_epoch() : 0,
-      context_.definition.is_allowlist_required(), context_.environment.get_wall_time());
+  const std::optional<Denial> denial =
+      find_denial(character, claims_, proof_ ? proof_->login_epoch() : 0,
+                  context_.definition.is_allowlist_required(), context_.environment);
   if (denial) channel_.close_connection(denial->reason, denial->detail);
   return !denial;
 }

@@ -87,7 +87,7 @@ void ConnectionTable::admit_joined_sessions(std::size_t max_count) {
 void ConnectionTable::check_sessions(Instant now) {
   const Instant start_time = check_start_time_.emplace(check_start_time_.value_or(now));
   context_.feeds.links.send_inputs();
-  const Instant read_time = context_.feeds.links.get_urgent_read_time();
+  const Instant read_time = context_.feeds.links.get_urgent_read_time(now);
   for (const ConnectionState state : session_states) {
     for (Entry& entry : lists_[to_number(state)].entries) {
       if (entry.check_time > start_time || entry.record == nullptr) continue;

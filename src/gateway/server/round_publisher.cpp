@@ -61,7 +61,7 @@ void RoundPublisher::send_frames(Instant now) {
   Environment& environment = context_.environment;
   context_.feeds.links.send_inputs();
   environment.flush_messages();
-  Instant read_time = context_.feeds.links.get_urgent_read_time();
+  Instant read_time = context_.feeds.links.get_urgent_read_time(now);
   if (is_early_round()) read_time = std::min(read_time, now + early_round_slice);
   for (; !remaining_connections_.empty(); remaining_connections_.pop_back()) {
     if (now >= read_time) return;

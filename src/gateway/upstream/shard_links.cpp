@@ -13,6 +13,8 @@ constexpr ShardLinkTimeouts timeouts{.idle_timeout = 10s,
                                      .silence_timeout = GatewayTiming::redial_timeout};
 // Inputs are dropped above this backlog to the leader; they are resent later.
 constexpr std::size_t max_leader_queue_byte_count = std::size_t{4} << 20U;
+constexpr int max_timely_read_step_count = 3;
+constexpr Duration max_read_suspension = 4s;
 
 // Returns when to call it again.
 Instant flush_inputs(ShardFeed& feed, Instant now) {
@@ -112,11 +114,27 @@ Instant ShardLinks::get_read_time(Instant now) const {
   return time;
 }
 
-Instant ShardLinks::get_urgent_read_time() const {
+Instant ShardLinks::get_urgent_read_time(Instant now) const {
+  if (get_backlog(now) > max_timely_read_step_count * timing_.step) return Instant::max();
   Instant time = Instant::max();
   for (const auto& [shard, feed] : get_feeds())
     time = std::min(time, feed.input_schedule.get_urgent_read_time(input_read_time_));
-  return time;
+  return std::max(time, next_urgent_read_time_);
+}
+
+// A thread whose reads are this far apart misses the steps anyway. If it still interrupted each
+// round, it would send one frame per backlog of inputs.
+void ShardLinks::record_input_read(Instant time) {
+  const Duration interval = time - std::exchange(input_read_time_, time);
+  late_read_interval_ =
+      interval > max_timely_read_step_count * timing_.step ? interval : Duration{};
+  next_urgent_read_time_ = std::max(next_urgent_read_time_,
+                                    time + std::min(2 * late_read_interval_, max_read_suspension));
+}
+
+Duration ShardLinks::get_backlog(Instant now) const {
+  const Duration wait = now - input_read_time_ + late_read_interval_;
+  return wait > timing_.step ? wait : Duration{};
 }
 
 Instant ShardLinks::send_inputs() {

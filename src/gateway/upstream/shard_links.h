@@ -72,9 +72,11 @@ class ShardLinks {
   // Returns the minimum of InputSchedule::get_read_time over the links.
   [[nodiscard]] Instant get_read_time(Instant now) const;
   // The players' inputs that arrived before `time` are read before any further long work.
-  void record_input_read(Instant time) { input_read_time_ = time; }
+  void record_input_read(Instant time);
+  // Returns about how long a message that is handled at `now` has waited, or 0 for up to a step.
+  [[nodiscard]] Duration get_backlog(Instant now) const;
   // Returns when long work must be interrupted for the next read. That time may have passed.
-  [[nodiscard]] Instant get_urgent_read_time() const;
+  [[nodiscard]] Instant get_urgent_read_time(Instant now) const;
   // Sends the inputs that are due. Returns the next deadline.
   Instant send_inputs();
   // Sends the changes of topics and the inputs, and dials. Returns the next deadline.
@@ -85,6 +87,8 @@ class ShardLinks {
   ShardLinkPool<ShardFeed> pool_;
   GatewayTiming timing_;
   Instant input_read_time_;
+  Duration late_read_interval_{};  // The interval before that read if it was long, and otherwise 0.
+  Instant next_urgent_read_time_;  // No work is interrupted for a read before this time.
   bool has_definition_ = false;
   // The index of each link at its latest check_links.
   std::map<ShardId, LogIndex> checked_indexes_;

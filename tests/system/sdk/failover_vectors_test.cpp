@@ -23,10 +23,11 @@ namespace {
 
 using Json = nlohmann::json;
 
-class FailoverRunner final : private Environment {
+class FailoverRunner final : private Environment, private ClientObserver {
  public:
   // Returns the client's outputs. It polls only after an input and at the requested time.
   std::vector<std::string> run_case(const Json& test_case) {
+    ping_connection_ = ConnectionId{test_case.value("ping_connection", 0U)};
     Instant poll_time = client_.poll();
     for (; time_ms_ <= test_case.at("duration_ms").get<int>(); ++time_ms_) {
       for (const Json& input : test_case.at("inputs")) {
@@ -43,7 +44,13 @@ class FailoverRunner final : private Environment {
     return outputs_;
   }
 
+  std::vector<std::string> switch_causes;
+
  private:
+  void handle_connection_event(const ConnectionEvent& event) override {
+    if (event.type == ConnectionEvent::Type::switched) switch_causes.push_back(event.detail);
+  }
+
   void deliver_input(const Json& input) {
     const ConnectionId connection{input.at("connection").get<std::uint64_t>()};
     if (input.value("event", "") == "connect") return client_.handle_connect(connection, {});
@@ -73,7 +80,10 @@ class FailoverRunner final : private Environment {
     if (message.has_hello()) record_output(connection, "hello");
     if (message.has_activate()) record_output(connection, "activate");
     if (message.has_deactivate()) record_output(connection, "deactivate");
-    if (message.ping().has_padding_byte_count()) record_output(connection, "probe");
+    if (message.ping().has_padding_byte_count())
+      record_output(connection, "probe");
+    else if (message.has_ping() && connection == ping_connection_)
+      record_output(connection, "ping");
   }
   void close(ConnectionId connection) override { record_output(connection, "close"); }
   std::size_t get_queued_byte_count(ConnectionId /*connection*/) override { return 0; }
@@ -84,17 +94,18 @@ class FailoverRunner final : private Environment {
   int time_ms_ = 0;
   std::uint64_t connection_count_ = 0;
   std::vector<std::string> outputs_;
-  ClientObserver observer_;
-  Client client_{*this, {.gateway_addresses = {"ws://a.invalid:1", "ws://b.invalid:1"}}, observer_};
+  ConnectionId ping_connection_{};  // The only one whose pings are outputs.
+  Client client_{*this, {.gateway_addresses = {"ws://a.invalid:1", "ws://b.invalid:1"}}, *this};
 };
 
 TEST(FailoverVectorsTest, ClientHasTheExpectedOutputs) {
   const Json cases = Json::parse(std::ifstream(NIMBARA_VECTOR_DIRECTORY "/../failover.json"));
   ASSERT_FALSE(cases.empty());
   for (const Json& test_case : cases) {
-    EXPECT_EQ(FailoverRunner().run_case(test_case),
-              test_case.at("expected").get<std::vector<std::string>>())
-        << test_case.at("name");
+    SCOPED_TRACE(test_case.at("name").get<std::string>());
+    FailoverRunner runner;
+    EXPECT_EQ(runner.run_case(test_case), test_case.at("expected").get<std::vector<std::string>>());
+    EXPECT_EQ(runner.switch_causes, test_case.value("expected_causes", std::vector<std::string>()));
   }
 }
 

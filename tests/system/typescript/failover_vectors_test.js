@@ -8,14 +8,15 @@ import { FromGatewaySchema, ToGatewaySchema } from "@nimbara/client/protocol";
 
 const START_TIME_MS = 3_600_000;
 
-function describeRequest(bytes) {
+function describeRequest(bytes, recordsPings) {
   const { type } = fromBinary(ToGatewaySchema, bytes);
-  if (type.case === "ping") return type.value.paddingByteCount === undefined ? undefined : "probe";
+  if (type.case === "ping" && type.value.paddingByteCount !== undefined) return "probe";
+  if (type.case === "ping") return recordsPings ? "ping" : undefined;
   return ["hello", "activate", "deactivate"].includes(type.case) ? type.case : undefined;
 }
 
-// Returns the client's outputs.
-function runCase(context, { inputs, duration_ms: durationMs }) {
+// Returns the client's outputs, and the causes of its switches.
+function runCase(context, { inputs, duration_ms: durationMs, ping_connection: pingConnection }) {
   let timeMs = 0;
   const outputs = [];
   const sockets = [];
@@ -41,7 +42,7 @@ function runCase(context, { inputs, duration_ms: durationMs }) {
       this.listeners[type] = listener;
     }
     send(bytes) {
-      this.recordOutput(describeRequest(bytes));
+      this.recordOutput(describeRequest(bytes, this.number === pingConnection));
     }
     close() {
       this.recordOutput("close");
@@ -54,7 +55,10 @@ function runCase(context, { inputs, duration_ms: durationMs }) {
     }
   }
   const gateways = ["ws://a.invalid:1", "ws://b.invalid:1"];
-  new Client({ gateways, token: "", WebSocket: ScriptedSocket });
+  const causes = [];
+  new Client({ gateways, token: "", WebSocket: ScriptedSocket }).on("connection", ({ type, detail }) => {
+    if (type === "switched") causes.push(detail);
+  });
   for (; timeMs <= durationMs; ++timeMs) {
     for (const input of inputs) {
       const { at_ms: startMs, until_ms: endMs = startMs } = input;
@@ -66,13 +70,13 @@ function runCase(context, { inputs, duration_ms: durationMs }) {
     }
   }
   context.mock.restoreAll();
-  return outputs;
+  return { outputs, causes };
 }
 
 const cases = JSON.parse(fs.readFileSync(new URL("../sdk/failover.json", import.meta.url), "utf8"));
 for (const testCase of cases) {
   test(testCase.name, (context) => {
     const expected = testCase.expected_with_browser_delays ?? testCase.expected;
-    assert.deepEqual(runCase(context, testCase), expected);
+    assert.deepEqual(runCase(context, testCase), { outputs: expected, causes: testCase.expected_causes ?? [] });
   });
 }
