@@ -1,6 +1,4 @@
 // max_player_count and its queue, under faults.
-#include <ranges>
-
 #include "tests/simulator/fault_injector.h"
 #include "tests/simulator/user_city.h"
 #include "tests/support/environment_variables.h"
@@ -41,11 +39,15 @@ TEST(LoginQueueTest, CapAndOrderHoldFor3000LoginsWhenTheLeaderAndAGatewayAreKill
       queue, [&](auto* client) { return preferred_clients.contains(client); }));
   for (UserClient* client : queue) client->positions = {client->positions.back()};
 
+  std::set<const UserClient*> leaving_clients;
   for (std::size_t admitted_count = logout_group_size; admitted_count <= queue.size();
        admitted_count += logout_group_size) {
-    for (UserClient* client :
-         clients | std::views::filter(&UserClient::is_online) | std::views::take(logout_group_size))
-      client->host->request_shutdown();
+    // A client of the previous group is online until its logout is saved.
+    for (UserClient* client : clients) {
+      if (leaving_clients.size() < admitted_count && client->is_online() &&
+          leaving_clients.insert(client).second)
+        client->host->request_shutdown();
+    }
     if (admitted_count == 2 * logout_group_size) {
       city.wait_until("the first new slot", [&] { return queue[logout_group_size]->is_online(); });
       city.find_leader()->host->kill();
