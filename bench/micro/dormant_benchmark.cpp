@@ -62,8 +62,9 @@ void run_benchmark(const char* scenario_file) {
     }
   }
   auto buffer = buffers.begin();
-  print_duration("checkpoint pause",
-                 [&] { return authority.take_snapshot(buffer++->take_objects()); });
+  print_duration("checkpoint pause", [&] {
+    return authority.take_snapshot(buffer++->finish_copy(authority.get_store()));
+  });
   print_duration("checkpoint encoding", [&] { return serialize_state(authority.take_snapshot()); });
   print_duration("checkpoint load", load_checkpoint);
   print_duration("new leader's feed index",

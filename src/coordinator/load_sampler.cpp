@@ -1,7 +1,9 @@
 #include "coordinator/load_sampler.h"
 
 #include <algorithm>
+#include <ranges>
 
+#include "objects/data_prefetch.h"
 #include "protocol/codec/conversions.h"
 #include "protocol/codec/partition_map.h"
 
@@ -10,6 +12,7 @@ namespace {
 
 // Above the margin by which a node lets a group leave its area before the handoff.
 constexpr std::int64_t pending_handoff_margin = 32 * quanta_per_meter;
+constexpr std::size_t prefetch_count = 256;
 constexpr std::size_t min_sample_count = 4'096;
 constexpr std::size_t min_sample_count_per_node = 256;  // For a standard error of 6%.
 
@@ -44,10 +47,18 @@ void LoadSampler::advance(const Authority& authority, std::size_t object_count, 
                   min_sample_count_per_node * authority.get_metadata().sessions.size(),
                   is_exact ? store.get_element_count() : 0}));
   }
-  for (; object_count > 0 && !unread_players_.empty(); --object_count) {
-    const Object* player = store.find(unread_players_.back());
-    unread_players_.pop_back();
-    if (player != nullptr && is_online_player(*player)) add_root(store, *player, player_weight);
+  while (object_count > 0 && !unread_players_.empty()) {
+    const auto ids = std::span(unread_players_)
+                         .last(std::min({object_count, unread_players_.size(), prefetch_count}));
+    for (const ObjectIndex index : store.prefetch_objects(ids)) {
+      if (index != absent_object_index) prefetch_data(store.get_stale_element(index));
+    }
+    for (const ObjectId id : std::views::reverse(ids)) {
+      const Object* player = store.find(id);
+      if (player != nullptr && is_online_player(*player)) add_root(store, *player, player_weight);
+    }
+    object_count -= ids.size();
+    unread_players_.resize(unread_players_.size() - ids.size());
   }
   const std::size_t begin = next_sample_index_;
   next_sample_index_ += std::min(object_count, sample_.get_sample_count() - begin);

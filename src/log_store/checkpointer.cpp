@@ -22,6 +22,8 @@ constexpr std::size_t max_added_record_count = 250'000;
 // 2 s to replay at the festival's load.
 constexpr std::uint64_t max_entry_count_per_interval = 32'768;
 constexpr std::uint64_t min_restart_checkpoint_cost = 2U << 20U;
+// A slice takes about 0.3 ms, so the copy adds a tenth to the utilization of the apply thread.
+constexpr Duration min_slice_interval = 3ms;
 constexpr int part_object_count = 32;
 
 std::uint64_t count_static_bytes(const Authority& authority) {
@@ -90,7 +92,7 @@ void Checkpointer::prepare_restart() {
   }
   is_checkpoint_in_progress_ = true;
   checkpointed_cost_ = replay_cost_;
-  unwritten_checkpoint_ = capture_state({});
+  unwritten_checkpoint_ = capture_state();
 }
 
 void Checkpointer::advance_checkpoint() {
@@ -118,11 +120,7 @@ void Checkpointer::advance_checkpoint() {
     buffer_.emplace();
   }
   if (buffer_) base_record_count_ = record_count;
-  if (buffer_ && buffer_->copy_slice(authority_.get_store())) {
-    unwritten_checkpoint_ = capture_state(buffer_->take_objects());
-    buffer_.reset();
-    checkpointed_cost_ = replay_cost_;
-  }
+  if (buffer_ && environment_.get_time() >= next_slice_time_) copy_slice();
   if (unwritten_checkpoint_ &&
       node_.get_status().synced_index >= unwritten_checkpoint_->metadata.index) {
     start_checkpoint_write();
@@ -130,11 +128,10 @@ void Checkpointer::advance_checkpoint() {
 }
 
 void Checkpointer::start_snapshot() {
-  const auto captured = capture_state({});
+  const auto captured = capture_state();
   const auto bytes = std::make_shared<std::string>();
   environment_.run_in_background(
-      WorkQueue::snapshots,
-      [captured, bytes] { *bytes = serialize_state(std::move(captured->state)); },
+      WorkQueue::snapshots, [captured, bytes] { *bytes = captured->serialize_state(); },
       [this, captured, bytes] {
         node_.provide_snapshot({captured->metadata, bytes});
       });
@@ -153,19 +150,34 @@ void Checkpointer::start_trim() {
       [] {});
 }
 
-std::shared_ptr<Checkpointer::CapturedState> Checkpointer::capture_state(
-    std::vector<Object> buffer) const {
-  return std::make_shared<CapturedState>(
+std::shared_ptr<Checkpointer::CapturedState> Checkpointer::capture_state() const {
+  return std::make_shared<CapturedState>(CapturedState{
+      node_.get_snapshot_metadata(authority_.get_metadata().index), authority_.take_snapshot()});
+}
+
+void Checkpointer::copy_slice() {
+  const ObjectStore& store = authority_.get_store();
+  if (!buffer_->copy_slice(store)) {
+    next_slice_time_ = environment_.get_time() + min_slice_interval;
+    return;
+  }
+  unwritten_checkpoint_ = std::make_shared<CapturedState>(
       CapturedState{node_.get_snapshot_metadata(authority_.get_metadata().index),
-                    authority_.take_snapshot(std::move(buffer))});
+                    authority_.take_snapshot(buffer_->finish_copy(store)), std::move(*buffer_)});
+  buffer_.reset();
+  checkpointed_cost_ = replay_cost_;
+}
+
+std::string Checkpointer::CapturedState::serialize_state() {
+  std::exchange(buffer, {}).write_motion(state.objects);
+  return nimbara::serialize_state(std::move(state));
 }
 
 void Checkpointer::start_checkpoint_write() {
   environment_.run_in_background(
       WorkQueue::checkpoints,
       [captured = std::exchange(unwritten_checkpoint_, nullptr), directory = directory_] {
-        store_checkpoint(directory, captured->metadata,
-                         serialize_state(std::move(captured->state)));
+        store_checkpoint(directory, captured->metadata, captured->serialize_state());
       },
       [this] { is_checkpoint_in_progress_ = false; });
   start_trim();

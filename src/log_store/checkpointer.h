@@ -36,11 +36,15 @@ class Checkpointer {
 
  private:
   struct CapturedState {
+    [[nodiscard]] std::string serialize_state();  // Once, on a background thread.
+
     raft::SnapshotMetadata metadata;
     AuthoritySnapshot state;
+    SnapshotBuffer buffer;  // Has the motion of state.objects, if they were copied in slices.
   };
 
-  [[nodiscard]] std::shared_ptr<CapturedState> capture_state(std::vector<Object> buffer) const;
+  [[nodiscard]] std::shared_ptr<CapturedState> capture_state() const;
+  void copy_slice();
   void start_checkpoint_write();
   void start_spare_write();
 
@@ -56,6 +60,7 @@ class Checkpointer {
   std::uint64_t next_checkpoint_cost_;
   std::uint64_t spare_start_byte_count_ = 0;  // applied_byte_count_ at the latest spare write.
   std::optional<SnapshotBuffer> buffer_;      // The buffer of the checkpoint that is due.
+  Instant next_slice_time_;
   std::shared_ptr<CapturedState> unwritten_checkpoint_;  // Waits for the log to be synced up to it.
   std::size_t base_record_count_ = SIZE_MAX;             // The lowest since the last checkpoint.
   bool is_checkpoint_in_progress_ = false;

@@ -1,34 +1,38 @@
-// Prepares the memory of a snapshot in slices, so that taking it pauses the replica only briefly.
+// Copies a store's elements in slices, so that a checkpoint pauses the replica only briefly.
 #pragma once
 
 #include "objects/object_store.h"
 
 namespace nimbara {
 
-// Most of a copy's cost is page faults and the reference counts of Object::data. An assignment over
-// a recent copy has neither, and its result does not depend on that copy.
+// The slices pay for the page faults and for the reference counts of Object::data. The last call
+// copies only the elements that have changed meanwhile, and the columns of the motion blocks.
 class SnapshotBuffer {
  public:
   static constexpr std::size_t slice_element_count = 2'048;
 
-  // Copies the next slice. Returns true once the rest is no longer than that.
-  [[nodiscard]] bool copy_slice(const ObjectStore& store) {
-    const std::size_t element_count = store.get_element_count();
-    const std::size_t end_index = objects_.size() + slice_element_count;
-    if (end_index >= element_count) return true;
-    if (objects_.empty()) objects_.reserve(element_count + element_count / growth_divisor);
-    while (objects_.size() < end_index) {
-      objects_.push_back(store.get_element(static_cast<ObjectIndex>(objects_.size())));
-    }
-    return false;
-  }
-  // Returns the argument for Authority::take_snapshot.
-  [[nodiscard]] std::vector<Object> take_objects() { return std::move(objects_); }
+  // Copies the next slice. Returns true once the rest is no longer than that. A store can serve
+  // only one buffer at a time, until its finish_copy.
+  [[nodiscard]] bool copy_slice(const ObjectStore& store);
+  // Returns the present elements of `store`, which may have replaced the one of the slices. Their
+  // motion is outdated until write_motion.
+  [[nodiscard]] std::vector<Object> finish_copy(const ObjectStore& store);
+  // Any thread may call it, with the result of finish_copy.
+  void write_motion(std::span<Object> objects) const;
 
  private:
-  static constexpr std::size_t growth_divisor = 8;
+  struct BlockHeader {
+    Tick tick{};
+    std::uint32_t step_count = 0;
+    std::size_t row_count = 0;
+  };
+
+  void copy_changed_elements(const ObjectStore& store, const std::vector<bool>& changed_flags);
+  void copy_blocks(std::span<const MotionBlock> blocks);
 
   std::vector<Object> objects_;
+  std::vector<BlockHeader> headers_;
+  MotionBlock columns_;  // The rows of all blocks.
 };
 
 }  // namespace nimbara

@@ -22,15 +22,18 @@ class ElementSample {
   template <typename Visitor>
   void visit_objects(const ObjectStore& store, std::size_t begin, std::size_t end,
                      Visitor visit) const {
-    for (std::size_t index = begin; index < end; ++index) {
-      if (index + prefetch_distance < end)
-        store.prefetch_object(get_element_index(index + prefetch_distance));
-      visit(store.get_element(get_element_index(index)));
+    std::vector<ObjectIndex> indexes;
+    while (begin < end) {
+      indexes.clear();
+      while (begin < end && indexes.size() < prefetch_count)
+        indexes.push_back(get_element_index(begin++));
+      store.prefetch_elements(indexes);
+      for (const ObjectIndex index : indexes) visit(store.get_element(index));
     }
   }
 
  private:
-  static constexpr std::size_t prefetch_distance = 16;
+  static constexpr std::size_t prefetch_count = 256;
 
   // The offset in the stratum is a hash, because a world's objects repeat in regular patterns.
   [[nodiscard]] ObjectIndex get_element_index(std::size_t sample_index) const {

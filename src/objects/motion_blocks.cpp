@@ -24,6 +24,13 @@ void copy_motion(const MotionBlock& block, std::uint32_t row, Object& object) {
 
 }  // namespace
 
+void MotionBlock::write_members(std::span<Object> objects) const {
+  for (std::uint32_t row = 0; row < members.size(); ++row) {
+    const ObjectIndex index = members[row].index;
+    if (index != absent_object_index) copy_motion(*this, row, objects[index]);
+  }
+}
+
 MotionBlocks::BlockNumber MotionBlocks::add_block(std::size_t row_count) {
   if (unused_numbers_.empty()) {
     unused_numbers_.push_back(static_cast<BlockNumber>(blocks_.size()));
@@ -97,6 +104,26 @@ std::uint32_t MotionBlocks::find_row(ObjectIndex index) const {
   }
 }
 
+// Each loop loads what the next one needs for its addresses.
+void MotionBlocks::prefetch_rows(std::span<const ObjectIndex> indexes) const {
+  for (const ObjectIndex index : indexes) {
+    if (index < locations_.size()) __builtin_prefetch(&locations_[index]);
+  }
+  for (const ObjectIndex index : indexes) {
+    if (const BlockNumber number = find_block(index); number != no_block)
+      prefetch_range(&blocks_[number], &blocks_[number].members);
+  }
+  for (const ObjectIndex index : indexes) {
+    const BlockNumber number = find_block(index);
+    if (number == no_block) continue;
+    const MotionBlock& block = blocks_[number];
+    const std::size_t row = std::min<std::size_t>(locations_[index].row_hint, block.members.size());
+    __builtin_prefetch(block.members.data() + row);
+    __builtin_prefetch(block.motions.data() + row);
+    __builtin_prefetch(block.headings.data() + row);
+  }
+}
+
 void MotionBlocks::write_back(ObjectIndex index, Object& object) const {
   copy_motion(blocks_[locations_[index].block], find_row(index), object);
 }
@@ -122,11 +149,7 @@ void MotionBlocks::write_back_all(std::span<Object> objects) const {
       __builtin_prefetch(&objects[member.index].tick, 1);
       __builtin_prefetch(&objects[member.index].pose.heading, 1);
     }
-    const MotionBlock& block = blocks_[number];
-    for (std::uint32_t row = 0; row < block.members.size(); ++row) {
-      const ObjectIndex index = block.members[row].index;
-      if (index != absent_object_index) copy_motion(block, row, objects[index]);
-    }
+    blocks_[number].write_members(objects);
   }
 }
 

@@ -42,6 +42,9 @@ struct alignas(64) MotionBlock {
     bool has_other_layers = false;            // Than exactly LAYER_FINE.
   };
 
+  // Sets the position, velocity, heading and tick of each member in `objects`.
+  void write_members(std::span<Object> objects) const;
+
   std::uint64_t version = 0;  // See Membership. It keeps rising when the block is reused.
   Tick tick{};
   std::uint64_t batch_number = 0;     // The number of the latest batch with a slice for this block.
@@ -70,6 +73,7 @@ class MotionBlocks {
   [[nodiscard]] bool has_block(BlockNumber number) const { return number < blocks_.size(); }
   // The reference is valid until the next add_block.
   [[nodiscard]] MotionBlock& get_block(BlockNumber number) { return blocks_[number]; }
+  [[nodiscard]] std::span<const MotionBlock> get_blocks() const { return blocks_; }
   [[nodiscard]] std::uint64_t take_batch_number() { return ++last_batch_number_; }
 
   // Returns a block of vacant rows. The caller pins it.
@@ -82,6 +86,8 @@ class MotionBlocks {
   // `row` is vacant, and the object at `index` is in no block.
   void add_member(BlockNumber number, std::uint32_t row, ObjectIndex index, const Object& object);
 
+  // Starts loading what write_back reads for each of `indexes`, which need not be members.
+  void prefetch_rows(std::span<const ObjectIndex> indexes) const;
   // Both need a member.
   void write_back(ObjectIndex index, Object& object) const;
   void release_member(ObjectIndex index, Object& object);  // Also writes back.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/check.h"
+#include "core/prefetch.h"
 
 namespace nimbara {
 
@@ -54,6 +55,23 @@ void ObjectStore::erase(ObjectId id) {
   indexes_.erase(id);
 }
 
+void ObjectStore::prefetch_elements(std::span<const ObjectIndex> indexes) const {
+  for (const ObjectIndex index : indexes) {
+    if (index != absent_object_index)
+      prefetch_range(&objects_[index], &objects_[index].motion_state);
+  }
+  blocks_.prefetch_rows(indexes);
+}
+
+std::vector<ObjectIndex> ObjectStore::prefetch_objects(std::span<const ObjectId> ids) const {
+  std::vector<ObjectIndex> indexes(ids.size());
+  std::ranges::transform(ids, indexes.begin(),
+                         [&](ObjectId id) { return indexes_.locate_entry(id); });
+  for (ObjectIndex& index : indexes) index = indexes_.read_entry(index);
+  prefetch_elements(indexes);
+  return indexes;
+}
+
 void ObjectStore::write_back_blocks() const {
   blocks_.write_back_all(objects_);
   has_outdated_objects_ = false;
@@ -66,7 +84,7 @@ void ObjectStore::release_blocks() {
 
 void ObjectStore::set_motion_state(ObjectId id, MotionState state) {
   const ObjectIndex index = indexes_.find(id);
-  (index == absent_object_index ? get(id) : objects_[index]).motion_state = state;
+  (index == absent_object_index ? get(id) : edit_stale_element(index)).motion_state = state;
 }
 
 void ObjectStore::remove_from_holder(const Object& object) {

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -61,6 +62,11 @@ class ObjectStore {
     __builtin_prefetch(&objects_[index].id, 1, 3);
     __builtin_prefetch(&objects_[index].layers, 1, 3);
   }
+  // Starts loading all that get_element reads, so that the cache misses of up to a few thousand
+  // objects overlap. It skips absent_object_index.
+  void prefetch_elements(std::span<const ObjectIndex> indexes) const;
+  // The same by id. Returns find_index of each.
+  std::vector<ObjectIndex> prefetch_objects(std::span<const ObjectId> ids) const;
   [[nodiscard]] ObjectIndex get_index(const Object& object) const {
     return static_cast<ObjectIndex>(&object - objects_.data());
   }
@@ -74,6 +80,7 @@ class ObjectStore {
     return objects_;
   }
   [[nodiscard]] std::span<Object> get_elements() {
+    changed_flags_.reset();
     if (!blocks_.is_empty()) [[unlikely]]
       release_blocks();
     return objects_;
@@ -82,6 +89,16 @@ class ObjectStore {
   [[nodiscard]] const Object& get_element(ObjectIndex index) const {
     if (is_in_block(index)) blocks_.write_back(index, objects_[index]);
     return objects_[index];
+  }
+  // Unlike get_element, it may show an old position, velocity, heading and tick.
+  [[nodiscard]] const Object& get_stale_element(ObjectIndex index) const { return objects_[index]; }
+  [[nodiscard]] const MotionBlocks& get_motion_blocks() const { return blocks_; }
+  // For a copy in several parts. The flags have one bit for each element that existed at the start,
+  // which is set if the element may have changed since then in more than its motion block. They are
+  // absent if any element may have.
+  void start_change_tracking() const { changed_flags_.emplace(objects_.size()); }
+  [[nodiscard]] std::optional<std::vector<bool>> take_changed_flags() const {
+    return std::exchange(changed_flags_, std::nullopt);
   }
   [[nodiscard]] std::size_t get_object_count() const {
     return objects_.size() - unused_indexes_.size() + dormant_.get_object_count();
@@ -137,6 +154,12 @@ class ObjectStore {
   }
   Object& edit_element(ObjectIndex index) {
     if (is_in_block(index)) blocks_.release_member(index, objects_[index]);
+    return edit_stale_element(index);
+  }
+  // The element stays in its motion block. Every change of a single element passes through here.
+  Object& edit_stale_element(ObjectIndex index) {
+    if (changed_flags_ && index < changed_flags_->size()) [[unlikely]]
+      (*changed_flags_)[index] = true;
     return objects_[index];
   }
   void write_back_blocks() const;
@@ -150,6 +173,7 @@ class ObjectStore {
   mutable std::vector<Object> objects_;
   MotionBlocks blocks_;
   mutable bool has_outdated_objects_ = false;
+  mutable std::optional<std::vector<bool>> changed_flags_;
   std::vector<ObjectIndex> unused_indexes_;
   IdIndex indexes_;
   HashMap<ObjectId, std::vector<ObjectId>> held_ids_;

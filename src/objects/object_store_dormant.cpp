@@ -18,6 +18,7 @@ void ObjectStore::pack_all_dormant_groups() {
   unused_indexes_ = decltype(unused_indexes_)();  // Unlike clear, this frees the memory.
   indexes_ = {};
   held_ids_ = decltype(held_ids_)();
+  changed_flags_.reset();
   for (Object& object : std::exchange(objects_, {})) {
     if (object.id != ObjectId{}) put_dense(std::move(object));
   }

@@ -83,12 +83,15 @@ ApplyResult Authority::apply(LogIndex index, const proto::Record& record) {
   return result;
 }
 
-AuthoritySnapshot Authority::take_snapshot(std::vector<Object> buffer) const {
+AuthoritySnapshot Authority::take_snapshot() const {
   const std::span<const Object> objects = state_.store.get_elements();
-  buffer.assign(objects.begin(), objects.end());
+  return take_snapshot({objects.begin(), objects.end()});
+}
+
+AuthoritySnapshot Authority::take_snapshot(std::vector<Object> objects) const {
   AuthoritySnapshot snapshot{
       .metadata = state_.metadata,
-      .objects = std::move(buffer),
+      .objects = std::move(objects),
       .dormant_groups = state_.store.get_dormant_table().get_packed_groups(),
       .pages = {state_.store.get_dormant_table().get_records(), state_.indexes, state_.rows}};
   snapshot.messages.reserve(state_.store.get_messages().size());

@@ -37,8 +37,9 @@ class Authority {
   }
   [[nodiscard]] const AuthorityState& get_state() const { return state_; }
   [[nodiscard]] const LiveObjectIndex& get_live_objects() const { return live_objects_; }
-  // The objects are copied into `buffer`, which is fastest if it has a recent copy of them.
-  [[nodiscard]] AuthoritySnapshot take_snapshot(std::vector<Object> buffer = {}) const;
+  [[nodiscard]] AuthoritySnapshot take_snapshot() const;
+  // `objects` is the caller's copy of the store's elements.
+  [[nodiscard]] AuthoritySnapshot take_snapshot(std::vector<Object> objects) const;
 
  private:
   // These throw Rejection before they change anything; apply catches it.

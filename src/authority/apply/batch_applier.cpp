@@ -90,6 +90,9 @@ std::vector<MotionStateRow> check_motion_states(const proto::Batch& batch, const
     throw_rejection(proto::VERDICT_MALFORMED, "the {} values of motion_states are not whole rows",
                     batch.motion_states_size());
   }
+  std::vector<ObjectId> ids(rows->size());
+  std::ranges::transform(*rows, ids.begin(), &MotionStateRow::id);
+  store.prefetch_objects(ids);
   for (const MotionStateRow& row : *rows) {
     // Unlike a movement row, it keeps the root's tick, which may therefore equal the batch's.
     check_write(get_fenced_object(store, row.id), row.epoch, writer,

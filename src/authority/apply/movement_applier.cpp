@@ -34,6 +34,20 @@ bool is_steering(const SliceList::Slice& slice) {
   return slice.get_columns().size() >= slice.keys.size();
 }
 
+// A step changes their move sequences, and the feed and the trails then read the whole objects.
+void prefetch_notable_members(std::span<const MotionBlock* const> blocks,
+                              const ObjectStore& store) {
+  for (const MotionBlock* block : blocks) prefetch_range(block->members);
+  std::vector<ObjectIndex> indexes;
+  for (const MotionBlock* block : blocks) {
+    for (const Member& member : block->members) {
+      if (member.has_other_layers) indexes.push_back(member.index);
+    }
+  }
+  store.prefetch_elements(indexes);
+}
+
+template <typename ElementEditor>
 struct BlockUpdater {
   void add_velocity(std::uint32_t row, Vector3 change) const {
     if (change.z != 0) block.members[row].z.add_velocity(change.z, step_count);
@@ -45,14 +59,14 @@ struct BlockUpdater {
     block.headings[row] = heading;
   }
   void add_move_sequence(std::uint32_t row, std::uint64_t increase) const {
-    objects[block.members[row].index].last_move_sequence += increase;
+    edit_element(block.members[row].index).last_move_sequence += increase;
   }
   void set_posture(std::uint32_t row, const Posture& posture) const {
-    objects[block.members[row].index].posture = posture;
+    edit_element(block.members[row].index).posture = posture;
   }
 
   MotionBlock& block;
-  Object* objects;
+  ElementEditor edit_element;
   std::uint32_t step_count = block.step_count;
   bool has_safe_steps = block.safe_step_count > 0;
 };
@@ -141,13 +155,11 @@ void MovementApplier::collect_vacant_rows(const Slice& slice, const MotionBlock&
 }
 
 void MovementApplier::check_vacant_rows() {
-  for (VacantRow& vacant : vacant_rows_) {
-    vacant.index = store_.indexes_.locate_entry(vacant.slice->keys[vacant.row].id);
-  }
-  for (VacantRow& vacant : vacant_rows_) {
-    vacant.index = store_.indexes_.read_entry(vacant.index);
-    store_.prefetch_object(vacant.index);
-  }
+  std::vector<ObjectId> ids;
+  ids.reserve(vacant_rows_.size());
+  for (const VacantRow& vacant : vacant_rows_) ids.push_back(vacant.slice->keys[vacant.row].id);
+  for (std::size_t position = 0; const ObjectIndex index : store_.prefetch_objects(ids))
+    vacant_rows_[position++].index = index;
   HashSet<ObjectIndex> checked_indexes;
   checked_indexes.reserve(vacant_rows_.size());
   const bool trusts_continued_keys = is_bug_planted("continued_slice_skips_epochs");
@@ -180,6 +192,7 @@ void MovementApplier::move_objects(const StoreEditor& editor, ApplyResult& resul
   for (const BlockNumber number : std::exchange(pinned_numbers_, {})) blocks_.unpin_block(number);
 
   std::vector<const Slice*> visited_slices;
+  std::vector<const MotionBlock*> player_blocks;
   for (const Slice& slice : slices_) {
     if (slice.keys.empty()) continue;
     MotionBlock& block = blocks_.get_block(slice.membership.block_number);
@@ -187,8 +200,10 @@ void MovementApplier::move_objects(const StoreEditor& editor, ApplyResult& resul
                   block.reference_count, slice.keys.size());
     if (is_steering(slice) || block.may_have_other_layers) block.safe_step_count = 0;
     block.safe_step_count > 0 ? step_block(slice) : visited_slices.push_back(&slice);
+    if (block.may_have_other_layers) player_blocks.push_back(&block);
     result.state_change_count += slice.keys.size();
   }
+  prefetch_notable_members(player_blocks, store_);
   for (std::size_t position = 0; position < visited_slices.size(); ++position) {
     const Slice& upcoming = *visited_slices[std::min(position + 3, visited_slices.size() - 1)];
     const MotionBlock& block = blocks_.get_block(upcoming.membership.block_number);
@@ -201,8 +216,11 @@ void MovementApplier::move_objects(const StoreEditor& editor, ApplyResult& resul
 
 void MovementApplier::step_block(const Slice& slice) {
   MotionBlock& block = blocks_.get_block(slice.membership.block_number);
+  const auto edit_element = [this](ObjectIndex index) -> Object& {
+    return store_.edit_stale_element(index);
+  };
   visit_columns(slice.get_columns(), slice.keys.size(),
-                BlockUpdater{block, store_.objects_.data()});
+                BlockUpdater<decltype(edit_element)>{block, edit_element});
   ++block.step_count;
   block.tick = tick_;
   if (block.safe_step_count > 0) {
@@ -224,7 +242,6 @@ void MovementApplier::collect_notable_rows(Cell cell, std::uint32_t max_safe_ste
         motions[row].y.get_position(step_count) >> fine_cell_shift != cell.y;
     if (has_left_cell || (checks_layers && block.members[row].has_other_layers)) [[unlikely]] {
       block.may_have_other_layers |= !has_left_cell;
-      store_.prefetch_object(block.members[row].index);
       notable_rows_.push_back({block.members[row].index, cell, has_left_cell});
     } else if (max_safe_step_count > 0) {
       limit_safe_steps(row, block);
@@ -233,6 +250,11 @@ void MovementApplier::collect_notable_rows(Cell cell, std::uint32_t max_safe_ste
 }
 
 void MovementApplier::finish_notable_rows(const StoreEditor& editor, ApplyResult& result) {
+  std::vector<ObjectIndex> departed_indexes;
+  for (const NotableRow& row : notable_rows_) {
+    if (row.has_left_cell) departed_indexes.push_back(row.index);
+  }
+  store_.prefetch_elements(departed_indexes);
   HashSet<ObjectId> touched_ids;
   for (const TouchedObject& touched : editor.get_touched_objects()) {
     const BlockNumber number = blocks_.find_block(store_.indexes_.find(touched.id));

@@ -4,10 +4,13 @@
 
 #include "log/feed/sealed_roots.h"
 #include "log/peers/message_encoding.h"
+#include "objects/data_prefetch.h"
 #include "protocol/codec/pose_rows.h"
 
 namespace nimbara::shard {
 namespace {
+
+constexpr std::size_t typical_pose_row_byte_count = 26;
 
 void add_batch(const proto::Batch& batch, FeedEntry& entry) {
   *entry.header.mutable_batch() = batch.header();
@@ -38,8 +41,24 @@ void add_departures(const ShardMetadata& metadata, const ApplyResult& result, Fe
   }
 }
 
+bool is_step_within_cell(const ApplyResult::Change& change, const Object& object) {
+  return change.is_movement_only && change.before &&
+         change.before->fine_cell == get_cell(object.pose, fine_cell_shift);
+}
+
 void add_changes(const ObjectStore& store, const ApplyResult& result, FeedEntry& entry) {
-  entry.poses.rows.reserve(result.changes.size());
+  std::size_t step_count = 0;
+  for (const ApplyResult::Change& change : result.changes) {
+    const Object* object = store.find(change.id);
+    if (object != nullptr && is_step_within_cell(change, *object)) {
+      ++step_count;
+    } else if (object != nullptr) {
+      prefetch_data_copy(*object);
+    }
+  }
+  entry.poses.rows.reserve(step_count);
+  entry.poses.bytes.reserve(step_count * typical_pose_row_byte_count);
+  entry.changes.reserve(result.changes.size() - step_count);
   for (const ApplyResult::Change& change : result.changes) {
     const Object* object = store.find(change.id);
     if (object == nullptr) {
@@ -48,12 +67,12 @@ void add_changes(const ObjectStore& store, const ApplyResult& result, FeedEntry&
       if (departure == entry.departures.end()) continue;
       departure->second.before = change.before;
       departure->second.may_be_changed |= !change.before;
-    } else if (change.is_movement_only && change.before &&
-               change.before->fine_cell == get_cell(object->pose, fine_cell_shift)) {
+    } else if (is_step_within_cell(change, *object)) {
       entry.poses.add_step(*object, *change.before);
     } else {
       entry.changes.push_back({change, *object});
-      entry.byte_count += estimate_byte_count(*object->data);
+      // A step keeps the data, which the store or the entry that last changed it accounts for.
+      if (!change.is_movement_only) entry.byte_count += estimate_byte_count(*object->data);
     }
   }
   entry.byte_count += entry.changes.capacity() * sizeof(FeedEntry::Change) +

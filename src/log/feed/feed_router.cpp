@@ -40,20 +40,26 @@ void FeedRouter::remove_topic(FeedRecipient& recipient, const Topic& topic) {
   recipient.topics.erase(topic);
 }
 
-template <typename Visitor>
-void FeedRouter::visit_recipients(const Topic& topic, Visitor visit) {
+const FeedRouter::RecipientList* FeedRouter::find_recipients(const Topic& topic) const {
   const auto entry = recipients_.find(topic);
-  if (entry == recipients_.end()) return;
-  for (FeedRecipient* recipient : entry->second) {
+  return entry == recipients_.end() ? nullptr : &entry->second;
+}
+
+template <typename Visitor>
+void FeedRouter::visit_recipients(const RecipientList* recipients, Visitor visit) {
+  if (recipients == nullptr) return;
+  for (FeedRecipient* recipient : *recipients) {
     if (is_replaying_ ? recipient->is_replaying : recipient->is_synchronized) visit(*recipient);
   }
 }
 
 void FeedRouter::route_entry(const FeedEntry& entry) {
-  // Separate loops keep several cache misses in flight.
+  found_lists_.clear();
+  for (const SliceList::Slice& slice : entry.slices)
+    found_lists_.push_back(find_recipients({proto::LAYER_FINE, slice.cell}));
   slice_routes_.clear();
-  for (const SliceList::Slice& slice : entry.slices) {
-    visit_recipients({proto::LAYER_FINE, slice.cell}, [&](FeedRecipient& recipient) {
+  for (auto list = found_lists_.begin(); const SliceList::Slice& slice : entry.slices) {
+    visit_recipients(*list++, [&](FeedRecipient& recipient) {
       recipient.slices.prefetch_slice(slice);
       slice_routes_.emplace_back(&slice, &recipient);
     });
@@ -110,6 +116,10 @@ bool FeedRouter::mark_visited(FeedRecipient& recipient) const {
 }
 
 void FeedRouter::route_poses(const PoseList& poses) {
+  found_lists_.clear();
+  for (const PoseList::Row& row : poses.rows)
+    found_lists_.push_back(find_recipients({.holder = row.id}));
+  auto holder_list = found_lists_.begin();
   std::span<const PoseList::Row> later_rows = poses.rows;
   std::size_t offset = 0;
   for (const PoseList::Block& block : poses.blocks) {
@@ -117,7 +127,7 @@ void FeedRouter::route_poses(const PoseList& poses) {
     later_rows = later_rows.subspan(block.row_count);
     ++visit_number_;
     // These have the slice.
-    visit_recipients({proto::LAYER_FINE, block.placement.fine_cell},
+    visit_recipients(Topic{proto::LAYER_FINE, block.placement.fine_cell},
                      [&](FeedRecipient& recipient) { mark_visited(recipient); });
     for (const Topic& topic : collect_cell_topics(block.placement)) {
       if (topic.layer == proto::LAYER_FINE) continue;
@@ -127,7 +137,7 @@ void FeedRouter::route_poses(const PoseList& poses) {
       });
     }
     for (const PoseList::Row& row : rows) {
-      visit_recipients({.holder = row.id}, [&](FeedRecipient& recipient) {
+      visit_recipients(*holder_list++, [&](FeedRecipient& recipient) {
         if (recipient.visit_number == visit_number_) return;
         recipient.poses.append(poses.bytes, offset, row.end_offset - offset);
       });
@@ -155,7 +165,7 @@ void FeedRouter::collect_change_recipients(const FeedEntry::Change& change) {
   if (change.before) visit_placement(*change.before, /*is_current=*/false);
   if (change.object) visit_placement(get_placement(*change.object), /*is_current=*/true);
   if (!change.is_movement_only || !change.before) return;
-  visit_recipients({proto::LAYER_FINE, change.before->fine_cell},
+  visit_recipients(Topic{proto::LAYER_FINE, change.before->fine_cell},
                    [](FeedRecipient& recipient) { recipient.has_slice = true; });
 }
 

@@ -36,7 +36,8 @@ struct FeedRecipient {
 // It keeps no list of a recipient's objects: their placements and its topics determine them.
 class FeedRouter {
  public:
-  using RecipientMap = TopicMap<boost::container::small_vector<FeedRecipient*, 2>>;
+  using RecipientList = boost::container::small_vector<FeedRecipient*, 2>;
+  using RecipientMap = TopicMap<RecipientList>;
 
   // The address of `recipient` must not change while it has a topic.
   void add_topic(FeedRecipient& recipient, const Topic& topic);
@@ -56,8 +57,13 @@ class FeedRouter {
   void replay_entry(const FeedEntry& entry, const RecipientMap& holder_cells);
 
  private:
+  [[nodiscard]] const RecipientList* find_recipients(const Topic& topic) const;
   template <typename Visitor>
-  void visit_recipients(const Topic& topic, Visitor visit);
+  void visit_recipients(const RecipientList* recipients, Visitor visit);
+  template <typename Visitor>
+  void visit_recipients(const Topic& topic, Visitor visit) {
+    visit_recipients(find_recipients(topic), visit);
+  }
   // Returns false if the recipient was visited since `visit_number_` last rose.
   bool mark_visited(FeedRecipient& recipient) const;
   void route_poses(const PoseList& poses);
@@ -69,6 +75,8 @@ class FeedRouter {
   RecipientMap recipients_;
   bool is_replaying_ = false;
   std::uint64_t visit_number_ = 0;
+  // The results of a loop of lookups alone, which keeps several cache misses in flight.
+  std::vector<const RecipientList*> found_lists_;
   std::vector<FeedRecipient*> change_recipients_;
   std::vector<std::pair<const SliceList::Slice*, FeedRecipient*>> slice_routes_;
   ObjectEncoder encoder_;

@@ -1,21 +1,12 @@
 #include "log/feed/feed_snapshot.h"
 
 #include "log/feed/feed_router.h"
+#include "objects/data_prefetch.h"
 
 namespace nimbara::shard {
 namespace {
 
 constexpr std::size_t prefetch_distance = 8;
-
-// Unless it is inlined early, GCC takes it for a function without effects and drops the call.
-[[gnu::always_inline]] inline void prefetch_data(const Object& object) {
-  constexpr std::size_t cache_line_byte_count = 64;
-  if (!object.data) return;
-  for (std::size_t offset = 0; offset < sizeof(proto::ObjectData);
-       offset += cache_line_byte_count) {
-    __builtin_prefetch(reinterpret_cast<const char*>(object.data.get()) + offset);
-  }
-}
 
 }  // namespace
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/prefetch.h"
+#include "objects/data_prefetch.h"
 #include "protocol/codec/change_columns.h"
 #include "protocol/codec/pose_rows.h"
 
@@ -27,7 +27,7 @@ void TopicCopy::add_contents(TopicContents contents) {
     }
   }
   // estimate_byte_count and the encoder read the state sections, which are separate allocations.
-  for (const Object& object : contents.objects) prefetch_range(std::span(object.data.get(), 1));
+  for (const Object& object : contents.objects) prefetch_data(object);
   for (const Object& object : contents.objects) {
     __builtin_prefetch(&object.data->public_state());
     __builtin_prefetch(&object.data->server_state());
