@@ -13,6 +13,7 @@ using Update = proto::FeedUpdate;
 // A replay and a reset wait until the queue is below these fractions of its limit.
 constexpr std::size_t replay_queue_divisor = 2;
 constexpr std::size_t reset_queue_divisor = 16;
+constexpr std::size_t min_receipt_object_count = copy_window_object_count / 4;
 
 }  // namespace
 
@@ -64,6 +65,7 @@ void Feed::handle_event(SlotEnd /*slot_end*/) {
 }
 
 void Feed::handle_event(std::unique_ptr<SubscriptionRequest> request) {
+  if (request->contents) unconfirmed_object_count_ += request->contents->objects.size();
   const auto [entry, is_new] = subscribers_.try_emplace(request->connection, *request, mailboxes_);
   Subscriber& subscriber = entry->second;
   subscriber.needs_definition = request->role != Role::simulation;
@@ -97,6 +99,7 @@ void Feed::handle_event(std::unique_ptr<SubscriptionRequest> request) {
 }
 
 void Feed::handle_event(TopicContents contents) {
+  unconfirmed_object_count_ += contents.objects.size();
   const auto entry = subscribers_.find(contents.connection);
   if (entry == subscribers_.end()) return;
   entry->second.copies.handle_contents(std::move(contents));
@@ -123,14 +126,29 @@ void Feed::handle_event(SubscriberDisconnection disconnection) {
 Instant Feed::poll(Instant now) {
   if (has_new_resumption_) send_replays();
   flush_messages();  // No update waits for the encoding of a snapshot.
-  Instant deadline = Instant::max();
-  for (auto& [connection, subscriber] : subscribers_) {
-    deadline = std::min(deadline, subscriber.sender.send_backlog(now));
-    subscriber.sender.flush_messages();
-  }
+  const Instant deadline = send_backlogs(now);
+  if (unconfirmed_object_count_ >= min_receipt_object_count)
+    mailboxes_.send_to_apply(CopyReceipt{std::exchange(unconfirmed_object_count_, 0)});
   if (const std::size_t root_count = released_holders_.roots.size()) {
     mailboxes_.outbox.push_message(std::exchange(released_holders_, {}),
                                    root_count * sizeof(ObjectId));
+  }
+  return deadline;
+}
+
+Instant Feed::send_backlogs(Instant now) {
+  Instant deadline = Instant::max();
+  std::size_t object_count = 0;
+  auto entry = subscribers_.lower_bound(next_backlog_connection_);
+  for (std::size_t count = 0; count < subscribers_.size(); ++count, ++entry) {
+    if (entry == subscribers_.end()) entry = subscribers_.begin();
+    if (object_count >= copy_window_object_count) {
+      next_backlog_connection_ = entry->first;
+      return now;
+    }
+    FeedSender& sender = entry->second.sender;
+    deadline = std::min(deadline, sender.send_backlog(now, object_count));
+    sender.flush_messages();
   }
   return deadline;
 }

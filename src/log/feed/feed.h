@@ -55,6 +55,8 @@ class Feed {
     std::optional<EventCursors> event_cursors;  // The cursors of a gateway.
   };
 
+  // The subscribers take turns, and share one limit on the encoded objects.
+  [[nodiscard]] Instant send_backlogs(Instant now);
   // Sends whichever answers and reset the subscriber can get now.
   void serve_subscriber(Subscriber& subscriber);
   void answer_requests(Subscriber& subscriber);
@@ -100,6 +102,8 @@ class Feed {
   // The contents of the reset request that is being handled.
   std::optional<TopicContents> reset_contents_;
   bool has_new_resumption_ = false;
+  std::size_t unconfirmed_object_count_ = 0;  // For the next CopyReceipt.
+  ConnectionId next_backlog_connection_{};
 };
 
 }  // namespace nimbara::shard

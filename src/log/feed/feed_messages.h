@@ -9,6 +9,10 @@
 
 namespace nimbara::shard {
 
+// The apply thread starts no copy while the feed has not confirmed this many objects. Handling them
+// takes about 10 ms, which is therefore all that snapshots can delay the updates of a step.
+inline constexpr std::size_t copy_window_object_count = 4'096;
+
 // Identifies a state of the shard.
 struct FeedPosition {
   LogIndex index{};
@@ -82,6 +86,10 @@ struct CopyRequest {
 struct CopyCancellation {
   ConnectionId connection{};
 };
+// The feed has handled this many more objects of TopicContents.
+struct CopyReceipt {
+  std::size_t object_count = 0;
+};
 // The apply thread follows a root from each Subscribe that adds its holder topic. The feed releases
 // the root once for each such addition.
 struct HolderRelease {
@@ -96,8 +104,8 @@ struct SubscriberRefusal {
 using ToFeed = std::variant<StagePing, StageStop, std::unique_ptr<FeedStart>, FeedProgress, SlotEnd,
                             std::unique_ptr<SubscriptionRequest>, TopicContents, OrderedReply,
                             SubscriberDisconnection>;
-using FromFeed = std::variant<StagePong, StageStopped, CopyRequest, CopyCancellation, HolderRelease,
-                              SubscriberRefusal>;
+using FromFeed = std::variant<StagePong, StageStopped, CopyRequest, CopyCancellation, CopyReceipt,
+                              HolderRelease, SubscriberRefusal>;
 using FeedLink = StageLink<ToFeed, FromFeed>;
 
 }  // namespace nimbara::shard

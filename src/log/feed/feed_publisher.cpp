@@ -189,6 +189,10 @@ void FeedPublisher::handle_event(const CopyCancellation& cancellation) {
   get_service().copier.cancel_request(cancellation.connection);
 }
 
+void FeedPublisher::handle_event(const CopyReceipt& receipt) {
+  get_service().copier.handle_receipt(receipt);
+}
+
 void FeedPublisher::handle_event(const HolderRelease& release) {
   for (const ObjectId id : release.roots) get_service().followed_roots.release_root(id);
 }

@@ -53,6 +53,7 @@ class FeedPublisher {
   [[nodiscard]] FeedProgress take_progress();
   void handle_event(const CopyRequest& request);
   void handle_event(const CopyCancellation& cancellation);
+  void handle_event(const CopyReceipt& receipt);
   void handle_event(const HolderRelease& release);
   void handle_event(const SubscriberRefusal& refusal);
 

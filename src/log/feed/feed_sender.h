@@ -15,8 +15,9 @@ class FeedSender {
   void send_message(std::string message);
   // send_backlog sends it as partial updates while the peer reads. Later messages wait for its end.
   void send_snapshot(FeedSnapshot snapshot);
-  // Does a bounded amount of work, and returns when it can continue.
-  [[nodiscard]] Instant send_backlog(Instant now);
+  // Does a bounded amount of work, and returns when it can continue. Adds the objects that it
+  // encodes to `total_object_count`.
+  [[nodiscard]] Instant send_backlog(Instant now, std::size_t& total_object_count);
   void flush_messages();
   // A snapshot counts with its whole estimated size until its end.
   [[nodiscard]] std::size_t get_queued_byte_count() const {

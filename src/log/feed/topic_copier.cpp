@@ -2,8 +2,13 @@
 
 #include <algorithm>
 
+#include "objects/data_prefetch.h"
+
 namespace nimbara::shard {
 namespace {
+
+// A request of this size, such as a gateway's probe or a login's holder, never waits for others.
+constexpr std::size_t max_overtaking_element_count = 16;
 
 std::size_t count_members(const TopicIndex& index, const std::vector<Topic>& topics) {
   std::size_t object_count = 0;
@@ -13,14 +18,8 @@ std::size_t count_members(const TopicIndex& index, const std::vector<Topic>& top
 
 // Separate loops keep several cache misses in flight.
 std::vector<Object> copy_objects(const ObjectStore& store, const std::vector<ObjectId>& ids) {
-  std::vector<ObjectIndex> indexes;
-  indexes.reserve(ids.size());
-  for (const ObjectId id : ids) indexes.push_back(store.find_index(id));
-  for (std::size_t position = 0; position < ids.size(); ++position) {
-    store.prefetch_ahead(indexes, position);
-    if (indexes[position] == absent_object_index) continue;
-    // The reference count, which the copy increments, precedes the data.
-    __builtin_prefetch(store.get_element(indexes[position]).data.get(), 1);
+  for (const ObjectIndex index : store.prefetch_objects(ids)) {
+    if (index != absent_object_index) prefetch_data_copy(store.get_stale_element(index));
   }
   std::vector<Object> objects;
   objects.reserve(ids.size());
@@ -32,7 +31,12 @@ std::vector<Object> copy_objects(const ObjectStore& store, const std::vector<Obj
 
 std::optional<TopicContents> TopicCopier::copy_small_topics(ConnectionId connection,
                                                             std::vector<Topic> topics) {
-  if (topics.size() + count_members(index_, topics) > copy_part_element_count) return std::nullopt;
+  const std::size_t element_count = topics.size() + count_members(index_, topics);
+  const bool has_waiting_job = is_window_full() || std::ranges::any_of(jobs_, [](const Job& job) {
+                                 return !job.unadmitted_object_count;
+                               });
+  if (element_count > (has_waiting_job ? max_overtaking_element_count : copy_part_element_count))
+    return std::nullopt;
   Job job{connection, std::move(topics)};
   return copy_part(job);
 }
@@ -53,7 +57,15 @@ void TopicCopier::cancel_request(ConnectionId connection) {
   pacer_.cancel_reset(connection);
 }
 
+void TopicCopier::handle_receipt(const CopyReceipt& receipt) {
+  NIMBARA_CHECK(receipt.object_count <= unconfirmed_object_count_,
+                "the feed has confirmed {} of {} copied objects", receipt.object_count,
+                unconfirmed_object_count_);
+  unconfirmed_object_count_ -= receipt.object_count;
+}
+
 std::optional<TopicContents> TopicCopier::copy_next_part() {
+  if (is_window_full()) return std::nullopt;
   const auto entry = std::ranges::find_if(jobs_, [&](const Job& job) {
     return !job.unadmitted_object_count ||
            pacer_.admit_reset(job.connection, *job.unadmitted_object_count);
@@ -76,6 +88,7 @@ TopicContents TopicCopier::copy_part(Job& job) {
   std::ranges::sort(ids);  // This is about the order of the store.
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
   contents.objects = copy_objects(authority_.get_store(), ids);
+  unconfirmed_object_count_ += contents.objects.size();
   if (job.topics.empty()) {
     const ShardMetadata& metadata = authority_.get_metadata();
     contents.context = {sealed_roots_.collect_roots(authority_),

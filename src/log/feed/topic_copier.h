@@ -17,11 +17,12 @@ class TopicCopier {
   TopicCopier(const Authority& authority, const TopicIndex& index)
       : authority_(authority), index_(index) {}
 
-  // Returns nothing if the topics exceed one part.
+  // Returns nothing if the topics exceed one part, or must wait for their turn.
   [[nodiscard]] std::optional<TopicContents> copy_small_topics(ConnectionId connection,
                                                                std::vector<Topic> topics);
   void add_request(const CopyRequest& request);
   void cancel_request(ConnectionId connection);
+  void handle_receipt(const CopyReceipt& receipt);
   // Returns the next part of the request whose turn it is, if any may proceed.
   [[nodiscard]] std::optional<TopicContents> copy_next_part();
 
@@ -36,6 +37,9 @@ class TopicCopier {
     std::optional<std::size_t> unadmitted_object_count;
   };
 
+  [[nodiscard]] bool is_window_full() const {
+    return unconfirmed_object_count_ >= copy_window_object_count;
+  }
   // Takes the part's topics from the end of job.topics.
   [[nodiscard]] TopicContents copy_part(Job& job);
 
@@ -44,6 +48,7 @@ class TopicCopier {
   std::deque<Job> jobs_;  // At most one for each connection.
   SealedRootCache sealed_roots_;
   ResetPacer pacer_;
+  std::size_t unconfirmed_object_count_ = 0;
 };
 
 }  // namespace nimbara::shard

@@ -316,6 +316,68 @@ TEST_F(FeedTest, LocateReplyDoesNotOvertakePausedUpdates) {
   EXPECT_THAT(take_replies(gateway), ElementsAre(has_fields("locate_reply { object: 1 }")));
 }
 
+// Each of 8 gateways adds a cell of its own, with 1,500 objects, while the feed stage is paused.
+class CopyWindowTest : public FeedTest {
+ protected:
+  static constexpr int gateway_count = 8;
+  static constexpr int cell_object_count = 1'500;
+
+  CopyWindowTest() {
+    proto::ShardState state = authority.take_snapshot().to_proto();
+    for (int index = 0; index < gateway_count * cell_object_count; ++index) {
+      proto::Object& object = *state.add_objects();
+      object.set_id(100 + index);
+      object.set_session(3);
+      object.set_partition(2);
+      object.set_layers(proto::LAYER_FINE);
+      object.mutable_pose()->mutable_position()->set_x((1 + index % gateway_count)
+                                                       << fine_cell_shift);
+    }
+    service.handle_leadership({term = get_successor(term), /*is_leader=*/false});
+    poll_service();
+    authority = Authority(state);
+    service.handle_state_replaced();
+    change_term();
+    for (int count = 0; count < gateway_count; ++count)
+      gateways.push_back(connect_peer(Role::gateway));
+    for (const ConnectionId connection : gateways) send_text(connection, west_subscription);
+    send_text(gateway, west_subscription);
+    environment.sent_messages.clear();
+    environment.set_stage_paused("feed", true);
+    for (int x = 1; const ConnectionId connection : gateways) {
+      send_text(
+          connection,
+          fmt::format("subscribe {{ request: 2 added {{ cell {{ layer: LAYER_FINE x: {} }} }} }}",
+                      x++));
+    }
+  }
+
+  // Returns the upserts that all 8 gateways have got since the previous call.
+  int count_upserts() {
+    int upsert_count = 0;
+    for (const ConnectionId connection : gateways) {
+      for (const proto::FromReplica& reply : take_replies(connection))
+        upsert_count += reply.feed_update().upserts_size();
+    }
+    return upsert_count;
+  }
+
+  std::vector<ConnectionId> gateways;
+};
+
+TEST_F(CopyWindowTest, StepAndProbeWaitForOneWindowOfCopiesAtMost) {
+  commit_move(2, {1, 0, 0});
+  send_text(gateway, "subscribe { request: 2 added { holder: 999999 } }");
+  environment.poll_stage("feed");
+  EXPECT_THAT(take_replies(gateway), testing::Contains(has_fields("feed_update { request: 2 }")));
+  const int first_count = count_upserts();
+  EXPECT_LT(first_count, copy_window_object_count + copy_part_element_count);
+
+  environment.set_stage_paused("feed", false);
+  poll_service();
+  EXPECT_EQ(first_count + count_upserts(), gateway_count * cell_object_count);
+}
+
 TEST_F(FeedTest, RejectedBatchReachesNoSubscriber) {
   send_text(gateway, west_subscription);
   take_replies(gateway);
