@@ -70,12 +70,14 @@ void Log::append_entry(Entry entry) {
 
 void Log::raise_commit_index(LogIndex index) { commit_index_ = std::max(commit_index_, index); }
 
-std::vector<Entry> Log::take_committed_entries(std::size_t max_byte_count) {
+std::vector<Entry> Log::take_committed_entries(std::size_t max_byte_count,
+                                               std::size_t max_entry_count) {
   std::vector<Entry> entries;
   const std::uint64_t max_offset = get_end_offset(applied_index_) + max_byte_count;
   while (applied_index_ < commit_index_) {
     const StoredEntry& stored = get_stored_entry(get_successor(applied_index_));
-    if (!entries.empty() && stored.end_offset > max_offset) break;
+    if (!entries.empty() && (stored.end_offset > max_offset || entries.size() >= max_entry_count))
+      break;
     entries.push_back(stored.entry);
     applied_index_ = stored.entry.index;
   }

@@ -47,7 +47,8 @@ class Log {
   void append_entry(Entry entry);
   void raise_commit_index(LogIndex index);
   // Returns at least one unapplied committed entry, if any exists, and marks the result applied.
-  [[nodiscard]] std::vector<Entry> take_committed_entries(std::size_t max_byte_count);
+  [[nodiscard]] std::vector<Entry> take_committed_entries(std::size_t max_byte_count,
+                                                          std::size_t max_entry_count);
   // Drops entries up to max_index while the applied entries exceed retained_byte_count.
   void trim_prefix(LogIndex max_index, std::size_t retained_byte_count);
 

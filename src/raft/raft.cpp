@@ -350,7 +350,7 @@ void Node::force_verification(std::vector<std::string> peer_addresses) {
     context.mark_verified();
 }
 
-Effects Node::take_effects(Instant now) {
+Effects Node::take_effects(Instant now, std::size_t max_entry_count) {
   Context& context = roles_->context;
   roles_->advance_time(now);
   context.poll_time = context.now + context.options.heartbeat_interval;
@@ -364,7 +364,7 @@ Effects Node::take_effects(Instant now) {
   effects.write = context.writes.take_write();
   effects.snapshot_to_restore = std::exchange(context.snapshot_to_restore, std::nullopt);
   effects.committed_entries =
-      context.log.take_committed_entries(context.options.max_batch_byte_count);
+      context.log.take_committed_entries(context.options.max_batch_byte_count, max_entry_count);
   if (context.log.get_applied_index() < context.log.get_commit_index()) {
     context.request_poll(context.now);
   }

@@ -76,7 +76,8 @@ class Node {
   // An empty replica votes only once it has the log position of each of `peer_addresses`.
   void force_verification(std::vector<std::string> peer_addresses = {});
 
-  [[nodiscard]] Effects take_effects(Instant now);
+  // It returns at most `max_entry_count` committed entries, but one even if that is 0.
+  [[nodiscard]] Effects take_effects(Instant now, std::size_t max_entry_count = SIZE_MAX);
 
   [[nodiscard]] Status get_status() const;
   [[nodiscard]] const std::string& get_leader_address() const;  // Empty if unknown.

@@ -7,6 +7,7 @@
 #include "log/export/log_stream_server.h"
 #include "log/failover/leader_selector.h"
 #include "log/peers/message_arena.h"
+#include "log/replica/apply_pacer.h"
 #include "log/replica/replica_peers.h"
 #include "log/replica/replica_startup.h"
 #include "log_store/checkpointer.h"
@@ -196,7 +197,8 @@ class ReplicaProcess::Implementation final : public RecordLog {
 
   [[nodiscard]] Instant execute_effects() {
     has_new_proposal_ = false;
-    raft::Effects effects = node_.take_effects(environment_.get_time());
+    raft::Effects effects =
+        node_.take_effects(environment_.get_time(), pacer_.get_entry_limit(backlog_count_));
     for (raft::OutgoingMessage& message : effects.messages) peers_.send(std::move(message));
     if (effects.write) committer_.queue_write(std::move(*effects.write), get_applied_index());
 
@@ -210,13 +212,22 @@ class ReplicaProcess::Implementation final : public RecordLog {
     // A malformed snapshot stops the process here, before it reaches the disk.
     if (effects.snapshot_to_restore) restore_snapshot(*effects.snapshot_to_restore);
     committer_.start_sync();
-    for (const raft::Entry& entry : effects.committed_entries) apply_entry(entry);
+    apply_entries(effects.committed_entries);
+    backlog_count_ = to_number(std::max(status.commit_index, get_applied_index())) -
+                     to_number(get_applied_index());
     service_.flush_messages();  // The feed and confirmations precede the periodic work.
     environment_.flush_messages();
     checkpointer_.advance_checkpoint();
     if (effects.needs_snapshot) checkpointer_.start_snapshot();
     publish_leadership(status.term, status.can_propose);
     return effects.deadline;
+  }
+
+  void apply_entries(const std::vector<raft::Entry>& entries) {
+    if (entries.empty()) return;
+    const Instant start_time = environment_.get_time();
+    for (const raft::Entry& entry : entries) apply_entry(entry);
+    pacer_.record_poll(entries.size(), environment_.get_time() - start_time);
   }
 
   void apply_entry(const raft::Entry& entry) {
@@ -294,7 +305,9 @@ class ReplicaProcess::Implementation final : public RecordLog {
   Checkpointer checkpointer_;
   ReplicaPeers peers_;
   LeaderSelector selector_;
-  Leadership leadership_;  // As the service knows it.
+  ApplyPacer pacer_;
+  std::size_t backlog_count_ = 0;  // Committed entries that the latest Effects left unapplied.
+  Leadership leadership_;          // As the service knows it.
   bool has_new_proposal_ = false;
   bool has_lost_proposal_ = false;  // Later ones are dropped too, until the service is told.
   std::optional<Instant> shutdown_deadline_;
