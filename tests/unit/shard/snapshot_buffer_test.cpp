@@ -23,7 +23,8 @@ class SnapshotBufferTest : public AuthorityTest {
   // Object 1 gets `row`, and object 2 keeps its velocity.
   void apply_step(MovementRow row, const std::vector<MotionStateRow>& motion_rows = {}) {
     proto::Record record = make_session_record(
-        2, fmt::format("batch {{ header {{ type: BATCH_STEP partition: 1 tick: {} }} }}", ++tick));
+        2, fmt::format("batch {{ header {{ type: BATCH_STEP partition: {} tick: {} }} }}",
+                       to_number(get_object(1).partition), ++tick));
     row.id = ObjectId{1};
     row.epoch = get_object(1).epoch;
     add_slice(record, -1, {row, {ObjectId{2}, get_object(2).epoch}});
@@ -75,7 +76,7 @@ TEST_F(SnapshotBufferTest, SnapshotHasALaterMotionState) {
 
 TEST_F(SnapshotBufferTest, SnapshotHasLaterGrantsAndCreations) {
   ASSERT_EQ(apply_text("wake { object: 6 }").verdict, proto::VERDICT_ACCEPTED);
-  ASSERT_EQ(apply_text("takeover { session: 3 " + make_single_map(2, 1, 2) + "}").verdict,
+  ASSERT_EQ(apply_text("takeover { session: 3 " + make_single_map(2, 3, 2) + "}").verdict,
             proto::VERDICT_ACCEPTED);
   expect_exact_snapshot();
 }
