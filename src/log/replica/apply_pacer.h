@@ -3,31 +3,40 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "core/time.h"
 
 namespace nimbara {
 
+// Each poll also has a fixed cost. The limit keeps that below a fifth of the time, or a replica
+// that has fallen behind could not catch up (journal/leader-cost.md).
 class ApplyPacer {
  public:
-  static constexpr Duration max_poll_duration = 3ms;
+  static constexpr Duration min_apply_duration = 3ms;
 
-  // `backlog_count` committed entries were left by the previous poll. Each poll has a fixed cost,
-  // so a replica that has fallen behind needs longer ones (journal/leader-cost.md).
-  [[nodiscard]] std::size_t get_entry_limit(std::size_t backlog_count) const {
+  [[nodiscard]] std::size_t get_entry_limit() const {
     if (entry_cost_ <= Duration{}) return SIZE_MAX;
-    return std::max<std::size_t>(max_poll_duration / entry_cost_, backlog_count / backlog_divisor);
+    return std::max(min_apply_duration, overhead_factor * overhead_) / entry_cost_;
   }
-  void record_poll(std::size_t entry_count, Duration duration) {
+  // `entry_count` is positive. With `has_backlog`, the poll has left committed entries.
+  void record_poll(Instant start_time, Instant end_time, std::size_t entry_count,
+                   bool has_backlog) {
     const auto count = static_cast<Duration::rep>(entry_count);
-    if (count > 0) entry_cost_ += (duration - entry_cost_ * count) / (count + smoothing_count);
+    entry_cost_ += (end_time - start_time - entry_cost_ * count) / (count + smoothing_count);
+    overhead_ = backlog_time_ ? start_time - *backlog_time_
+                              : overhead_ - overhead_ / overhead_decay_divisor;
+    backlog_time_ = has_backlog ? std::optional(end_time) : std::nullopt;
   }
 
  private:
-  static constexpr std::size_t backlog_divisor = 8;
   static constexpr Duration::rep smoothing_count = 64;
+  static constexpr Duration::rep overhead_factor = 4;
+  static constexpr Duration::rep overhead_decay_divisor = 16;
 
   Duration entry_cost_{};  // A moving average.
+  Duration overhead_{};    // Only a backlog reveals it, because the thread then does not sleep.
+  std::optional<Instant> backlog_time_;  // The end of the latest poll, if that left entries.
 };
 
 }  // namespace nimbara

@@ -197,8 +197,7 @@ class ReplicaProcess::Implementation final : public RecordLog {
 
   [[nodiscard]] Instant execute_effects() {
     has_new_proposal_ = false;
-    raft::Effects effects =
-        node_.take_effects(environment_.get_time(), pacer_.get_entry_limit(backlog_count_));
+    raft::Effects effects = node_.take_effects(environment_.get_time(), pacer_.get_entry_limit());
     for (raft::OutgoingMessage& message : effects.messages) peers_.send(std::move(message));
     if (effects.write) committer_.queue_write(std::move(*effects.write), get_applied_index());
 
@@ -212,9 +211,7 @@ class ReplicaProcess::Implementation final : public RecordLog {
     // A malformed snapshot stops the process here, before it reaches the disk.
     if (effects.snapshot_to_restore) restore_snapshot(*effects.snapshot_to_restore);
     committer_.start_sync();
-    apply_entries(effects.committed_entries);
-    backlog_count_ = to_number(std::max(status.commit_index, get_applied_index())) -
-                     to_number(get_applied_index());
+    apply_entries(effects.committed_entries, status.commit_index);
     service_.flush_messages();  // The feed and confirmations precede the periodic work.
     environment_.flush_messages();
     checkpointer_.advance_checkpoint();
@@ -223,11 +220,12 @@ class ReplicaProcess::Implementation final : public RecordLog {
     return effects.deadline;
   }
 
-  void apply_entries(const std::vector<raft::Entry>& entries) {
+  void apply_entries(const std::vector<raft::Entry>& entries, LogIndex commit_index) {
     if (entries.empty()) return;
     const Instant start_time = environment_.get_time();
     for (const raft::Entry& entry : entries) apply_entry(entry);
-    pacer_.record_poll(entries.size(), environment_.get_time() - start_time);
+    pacer_.record_poll(start_time, environment_.get_time(), entries.size(),
+                       /*has_backlog=*/entries.back().index < commit_index);
   }
 
   void apply_entry(const raft::Entry& entry) {
@@ -306,8 +304,7 @@ class ReplicaProcess::Implementation final : public RecordLog {
   ReplicaPeers peers_;
   LeaderSelector selector_;
   ApplyPacer pacer_;
-  std::size_t backlog_count_ = 0;  // Committed entries that the latest Effects left unapplied.
-  Leadership leadership_;          // As the service knows it.
+  Leadership leadership_;  // As the service knows it.
   bool has_new_proposal_ = false;
   bool has_lost_proposal_ = false;  // Later ones are dropped too, until the service is told.
   std::optional<Instant> shutdown_deadline_;
