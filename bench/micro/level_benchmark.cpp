@@ -1,5 +1,5 @@
-// Measures the sizes, the load time and the queries of the demo level, in CPU time of one thread.
-// Usage: level_benchmark [BLOCKS_PER_SIDE]
+// Measures the sizes, the load time and the queries of a level, in CPU time of one thread.
+// Usage: level_benchmark [BLOCKS_PER_SIDE of the demo level | FILE of a square level at the origin]
 #include <fmt/core.h>
 
 #include <ctime>
@@ -29,9 +29,9 @@ void print_cpu_time(std::string_view label, int call_count, const Function& run)
 }
 
 // Returns positions on the highest surfaces.
-std::vector<Vector3> draw_positions(const level::CollisionMesh& mesh, int side_m) {
+std::vector<Vector3> draw_positions(const level::CollisionMesh& mesh, std::int32_t side) {
   std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
-  std::uniform_int_distribution<std::int32_t> coordinate(0, to_quanta(side_m));
+  std::uniform_int_distribution<std::int32_t> coordinate(0, side);
   std::vector<Vector3> positions(query_count);
   for (Vector3& position : positions) {
     position = {coordinate(random), coordinate(random), 0};
@@ -83,11 +83,11 @@ void measure_paths(level::PathFinder& finder, const level::CollisionMesh& mesh,
     std::size_t test_count = 0;
     std::size_t corner_count = 0;
     for (int index = 0; index < query_count && endpoints.size() < path_count; ++index) {
-      const Vector3 destination = positions[index] + make_offset(length_m, index);
-      // Most destinations below a roof are unreachable, and take long to refuse.
-      if (mesh.cast_ray(destination + Vector3{0, 0, 1},
-                        destination + Vector3{0, 0, to_quanta(100)}))
-        continue;
+      const Vector3 point = positions[index] + make_offset(length_m, index);
+      const auto ground = mesh.cast_ray(point + Vector3{0, 0, to_quanta(100)},
+                                        point - Vector3{0, 0, to_quanta(100)});
+      if (!ground) continue;
+      const Vector3 destination = ground->position;
       const level::PathResult path = finder.find_path(positions[index], destination);
       if (path.status != level::PathStatus::found) continue;
       endpoints.emplace_back(positions[index], destination);
@@ -108,9 +108,11 @@ void measure_paths(level::PathFinder& finder, const level::CollisionMesh& mesh,
   });
 }
 
-void run_benchmark(int blocks_per_side) {
+void run_benchmark(const std::string& source) {
   const level::ImportedLevel imported =
-      level::import_level({level::generate_demo_level(blocks_per_side)});
+      std::filesystem::is_regular_file(source)
+          ? level::import_level_file(source, level::find_root_directory(source))
+          : level::import_level({level::generate_demo_level(std::stoi(source))});
   const std::vector<level::Triangle>& triangles = imported.geometry.collision_triangles;
   const std::string collision = level::encode_triangles(triangles);
   std::string navmesh;
@@ -126,7 +128,7 @@ void run_benchmark(int blocks_per_side) {
         std::make_shared<level::PathFinder>(level::decode_navmesh(navmesh), level.collision);
   });
   const std::vector<Vector3> positions =
-      draw_positions(*level.collision, blocks_per_side * level::demo_block_side_m);
+      draw_positions(*level.collision, imported.geometry.bounds.max.x);
   measure_collisions(level, positions);
   measure_paths(*level.path_finder, *level.collision, positions);
 }
@@ -135,5 +137,5 @@ void run_benchmark(int blocks_per_side) {
 }  // namespace nimbara
 
 int main(int argument_count, char** arguments) {
-  nimbara::run_benchmark(argument_count > 1 ? std::stoi(arguments[1]) : 8);
+  nimbara::run_benchmark(argument_count > 1 ? arguments[1] : "8");
 }

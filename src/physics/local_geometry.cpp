@@ -11,7 +11,9 @@ namespace {
 
 using glm::dvec3;
 
-constexpr double cache_margin_m = 1.5;
+// One search usually serves a whole step on foot. On dense ground, the cost grows with its area.
+constexpr Vector3 cache_margin{quanta_per_meter * 7 / 10, quanta_per_meter * 7 / 10,
+                               2 * quanta_per_meter};
 constexpr double max_bevel_width = 0.25 * quanta_per_meter;
 
 constexpr double max_ground_deviation = 0.15 * quanta_per_meter;  // From the feet, on open ground.
@@ -56,7 +58,7 @@ Vector3 to_displacement(const dvec3& vector) {
 
 void LocalGeometry::cache_triangles(const level::Bounds& box) const {
   if (cached_box_.overlaps({box.min, box.min}) && cached_box_.overlaps({box.max, box.max})) return;
-  cached_box_ = box.add_margin(to_quanta(cache_margin_m));
+  cached_box_ = {box.min - cache_margin, box.max + cache_margin};
   triangles_.clear();
   const auto add_triangle = [&](const level::Triangle& triangle) {
     triangles_.emplace_back(level::Bounds{}, &triangle).first.include_triangle(triangle);
