@@ -1,6 +1,7 @@
 #include "game/space/ground_walker.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <ranges>
 
 #include "game/space/speed.h"
@@ -15,21 +16,84 @@ constexpr double min_walkable_normal_z = 0.707;
 // The distances at which a leg aims at the ground, in the order of preference.
 constexpr std::array lookahead_distances_m{20.0, 5.0, 1.25};
 
-double get_horizontal_length(Vector3 vector) { return get_distance({}, {vector.x, vector.y, 0}); }
+constexpr double max_section_length = 10.5 * quanta_per_meter;
 
-// A step does not depart from a horizontal surface, or an NPC would oscillate around that.
-bool is_near_plane(std::int32_t plane_height, Vector3 position, Vector3 velocity) {
-  const std::int64_t error = position.z - plane_height;
-  return std::abs(error) <= max_height_error && error * velocity.z <= 0;
+using WideInteger = __int128;
+using WideVector = std::array<WideInteger, 3>;
+
+Vector3 multiply_vector(Vector3 vector, std::uint32_t count) {
+  const auto factor = static_cast<std::int32_t>(count);
+  return {vector.x * factor, vector.y * factor, vector.z * factor};
 }
 
-// The positions that a triangle supports are convex.
-bool is_supported(const level::Triangle& triangle, Vector3 position, Vector3 velocity) {
-  if (triangle[0].z == triangle[1].z && triangle[0].z == triangle[2].z &&
-      !is_near_plane(triangle[0].z, position, velocity))
-    return false;
-  constexpr Vector3 offset{0, 0, max_height_error};
-  return level::intersect_triangle(triangle, position + offset, position - offset).has_value();
+double get_horizontal_length(Vector3 vector) { return get_distance({}, {vector.x, vector.y, 0}); }
+
+// The steps from `first` to `last`, both included. Step k ends at k times the velocity.
+struct StepRange {
+  std::int64_t first = 0;
+  std::int64_t last = 0;
+
+  [[nodiscard]] bool is_empty() const { return first > last; }
+
+  // Keeps the steps k for which `value` + k * `change` >= 0.
+  void require_nonnegative(WideInteger value, WideInteger change) {
+    const bool has_first = value + first * change >= 0;
+    const bool has_last = value + last * change >= 0;
+    if (is_empty() || (has_first && has_last)) return;
+    if (has_first) {
+      last = static_cast<std::int64_t>(value / -change);
+    } else {
+      first = has_last ? static_cast<std::int64_t>((change - value - 1) / change) : last + 1;
+    }
+  }
+
+  // Keeps the steps within max_height_error of a plane through `point`. `normal` points upward. No
+  // step departs from a horizontal plane, or an NPC would oscillate around that.
+  void require_near_plane(Vector3 point, const WideVector& normal, Vector3 velocity) {
+    const WideInteger error = -normal[0] * point.x - normal[1] * point.y - normal[2] * point.z;
+    const WideInteger change =
+        normal[0] * velocity.x + normal[1] * velocity.y + normal[2] * velocity.z;
+    const bool is_horizontal = normal[0] == 0 && normal[1] == 0;
+    const WideInteger max_error = normal[2] * max_height_error;
+    require_nonnegative((is_horizontal && change > 0 ? 0 : max_error) - error, -change);
+    require_nonnegative((is_horizontal && change < 0 ? 0 : max_error) + error, change);
+  }
+};
+
+// Returns those of `steps` from `start` that end near `triangle`.
+StepRange find_supported_steps(const level::Triangle& triangle, Vector3 start, Vector3 velocity,
+                               StepRange steps) {
+  const auto cross = [](std::int64_t a, std::int64_t b, std::int64_t c, std::int64_t d) {
+    return WideInteger{a} * d - WideInteger{b} * c;
+  };
+  const Vector3 u = triangle[1] - triangle[0];
+  const Vector3 v = triangle[2] - triangle[0];
+  const WideInteger area = cross(u.x, u.y, v.x, v.y);
+  if (area == 0) return {1, 0};
+  const int sign = area < 0 ? -1 : 1;
+  for (std::size_t index = 0; index < triangle.size(); ++index) {
+    const Vector3 edge = triangle[(index + 1) % 3] - triangle[index];
+    const Vector3 offset = start - triangle[index];
+    steps.require_nonnegative(sign * cross(edge.x, edge.y, offset.x, offset.y),
+                              sign * cross(edge.x, edge.y, velocity.x, velocity.y));
+    if (steps.is_empty()) return steps;
+  }
+  steps.require_near_plane(
+      triangle[0] - start,
+      {sign * cross(u.y, u.z, v.y, v.z), sign * cross(u.z, u.x, v.z, v.x), sign * area}, velocity);
+  return steps;
+}
+
+// Returns how many of `step_count` steps from `start` do not meet `triangle`.
+std::uint32_t count_clear_steps(const level::Triangle& triangle, Vector3 start, Vector3 velocity,
+                                std::uint32_t step_count) {
+  const auto is_clear = [&](std::uint32_t count) {
+    return !level::intersect_triangle(triangle, start, start + multiply_vector(velocity, count));
+  };
+  if (is_clear(step_count)) return step_count;
+  const auto counts = std::views::iota(1U, step_count);
+  return static_cast<std::uint32_t>(std::ranges::partition_point(counts, is_clear) -
+                                    counts.begin());
 }
 
 }  // namespace
@@ -42,16 +106,18 @@ GroundWalker::GroundWalker(const Terrain& terrain, const Pose& pose)
 
 std::uint32_t GroundWalker::count_steps(Vector3 velocity, std::uint32_t max_step_count) const {
   if (std::abs(velocity.z) > get_horizontal_length(velocity)) return 0;
-  std::uint32_t step_count = count_supported_steps(velocity, max_step_count);
-  // The ground may continue below a ramp or a kerb.
-  const Vector3 start = pose_.position + Vector3{0, 0, max_height_error};
-  while (step_count > 0) {
-    const auto hit = mesh_.cast_ray(start, start + scale_vector(velocity, step_count));
-    if (!hit) break;
-    step_count = std::min(step_count - 1,
-                          std::max(1U, static_cast<std::uint32_t>(hit->fraction * step_count)));
+  const auto section_step_count = static_cast<std::uint32_t>(std::clamp<double>(
+      max_section_length / std::max(1.0, get_horizontal_length(velocity)), 1, max_step_count + 1));
+  std::uint32_t step_count = 0;
+  while (step_count < max_step_count) {
+    const std::uint32_t requested_count = std::min(section_step_count, max_step_count - step_count);
+    const std::uint32_t count = count_section_steps(
+        pose_.position + multiply_vector(velocity, step_count), velocity, requested_count);
+    step_count += count;
+    if (count < requested_count) break;
   }
-  while (step_count > 0 && !terrain_.is_path_clear(pose_, scale_vector(velocity, step_count)))
+  while (step_count > 0 &&
+         !terrain_.is_path_clear_of_boxes(pose_, multiply_vector(velocity, step_count)))
     step_count /= 2;
   return step_count;
 }
@@ -107,35 +173,29 @@ std::optional<std::int32_t> GroundWalker::find_ground_height(Vector3 position,
   return position.z - tolerance <= floor_height_ ? std::optional(floor_height_) : std::nullopt;
 }
 
-// One search of the hierarchy covers all the steps on a triangle.
-std::uint32_t GroundWalker::count_supported_steps(Vector3 velocity,
-                                                  std::uint32_t max_step_count) const {
-  const auto get_position = [&](std::uint32_t step) {
-    return pose_.position + scale_vector(velocity, step);
+// One search of the hierarchy finds both the ground and the obstacles.
+std::uint32_t GroundWalker::count_section_steps(Vector3 start, Vector3 velocity,
+                                                std::uint32_t step_count) const {
+  constexpr Vector3 ankle{0, 0, max_height_error};  // The ground may continue below a ramp.
+  constexpr Vector3 knee{0, 0, physics::step_height + 1};
+  level::Bounds box{start, start};
+  box.include_point(start + multiply_vector(velocity, step_count));
+  boost::container::small_vector<StepRange, 16> ranges{StepRange{1, step_count}};
+  ranges[0].require_near_plane({0, 0, floor_height_ - start.z}, {0, 0, 1}, velocity);
+  const auto add_triangle = [&](const level::Triangle& triangle) {
+    for (const Vector3 offset : {ankle, knee})
+      step_count = count_clear_steps(triangle, start + offset, velocity, step_count);
+    const StepRange range = find_supported_steps(triangle, start, velocity, {1, step_count});
+    if (!range.is_empty()) ranges.push_back(range);
   };
-  std::uint32_t step_count = 0;
-  while (step_count < max_step_count) {
-    const std::uint32_t first_step = step_count + 1;
-    const auto add_support = [&](const auto& is_step_supported) {
-      if (!is_step_supported(first_step)) return;
-      const auto steps = std::views::iota(first_step, max_step_count + 1);
-      const auto end = std::ranges::partition_point(steps, is_step_supported);
-      step_count =
-          std::max(step_count, first_step - 1 + static_cast<std::uint32_t>(end - steps.begin()));
-    };
-    add_support([&](std::uint32_t step) {
-      return is_near_plane(floor_height_, get_position(step), velocity);
-    });
-    const Vector3 offset{0, 0, max_height_error};
-    const auto add_triangle = [&](const level::Triangle& triangle) {
-      add_support(
-          [&](std::uint32_t step) { return is_supported(triangle, get_position(step), velocity); });
-    };
-    mesh_.visit_triangles({get_position(first_step) - offset, get_position(first_step) + offset},
-                          std::ref(add_triangle));
-    if (step_count < first_step) break;
+  mesh_.visit_triangles({box.min - ankle, box.max + knee}, std::ref(add_triangle));
+  std::ranges::sort(ranges, {}, &StepRange::first);
+  std::int64_t supported_count = 0;
+  for (const StepRange& range : ranges) {
+    if (!range.is_empty() && range.first <= supported_count + 1)
+      supported_count = std::max(supported_count, range.last);
   }
-  return step_count;
+  return std::min(step_count, static_cast<std::uint32_t>(supported_count));
 }
 
 }  // namespace nimbara::game

@@ -30,8 +30,8 @@ class GroundWalker {
   // Returns the highest walkable ground within `tolerance` of `position`.
   [[nodiscard]] std::optional<std::int32_t> find_ground_height(Vector3 position,
                                                                std::int32_t tolerance) const;
-  [[nodiscard]] std::uint32_t count_supported_steps(Vector3 velocity,
-                                                    std::uint32_t max_step_count) const;
+  [[nodiscard]] std::uint32_t count_section_steps(Vector3 start, Vector3 velocity,
+                                                  std::uint32_t step_count) const;
 
   const Terrain& terrain_;
   const level::CollisionMesh& mesh_;

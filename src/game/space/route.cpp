@@ -20,7 +20,8 @@ constexpr double max_rounding_error = 0.9;
 constexpr double negligible_miss_distance = 0.03 * quanta_per_meter;
 constexpr double max_navmesh_shortcut = 0.1 * quanta_per_meter;  // Below the agent's radius.
 constexpr std::uint32_t base_leg_step_count = 128;
-constexpr double max_leg_length = 128.0 * quanta_per_meter;  // Bounds the building query.
+constexpr double max_leg_length = 128.0 * quanta_per_meter;         // Bounds the building query.
+constexpr double max_continuation_length = 6.0 * quanta_per_meter;  // On the ground of a level.
 // The offset of a more distant waypoint may overflow.
 constexpr double max_aim_distance = 500'000.0 * quanta_per_meter;
 constexpr double detour_length = 64.0 * quanta_per_meter;
@@ -178,9 +179,12 @@ Leg follow_ground(const Terrain& terrain, const Object& npc, const Course& cours
   };
   const GroundWalker walker(terrain, npc.pose);
   GroundWalker::Slope slope{npc.pose.velocity};
-  slope.step_count = walker.count_steps(
-      slope.velocity,
-      find_course_end(slope.velocity, 0, get_max_step_count(npc, course.step_length)));
+  // A takeover continues every NPC's leg at once, so that takes only a short search.
+  const auto max_step_count =
+      std::min(get_max_step_count(npc, course.step_length),
+               1 + static_cast<std::uint32_t>(max_continuation_length / course.step_length));
+  slope.step_count =
+      walker.count_steps(slope.velocity, find_course_end(slope.velocity, 0, max_step_count));
   if (slope.step_count == 0) {
     slope = walker.find_slope(offset, course.step_length);
     if (slope.step_count > 1)

@@ -86,15 +86,20 @@ Vector3 Terrain::clip_climb(Vector3 position, Vector3 displacement) const {
   return displacement;
 }
 
-bool Terrain::is_path_clear(const Pose& pose, Vector3 displacement) const {
+bool Terrain::is_path_clear_of_boxes(const Pose& pose, Vector3 displacement) const {
   // The first condition implies the second, and is much cheaper.
   bool is_clear = (displacement.z == 0 && bounds_.contains(pose.position + displacement)) ||
                   clip_to_bounds(pose, displacement) == displacement;
   buildings_.visit_boxes(pose, displacement, [&](ObjectId /*id*/, const Box& box) {
     is_clear = is_clear && clip_displacement(displacement, {&box, 1}) == displacement;
   });
+  return is_clear;
+}
+
+bool Terrain::is_path_clear(const Pose& pose, Vector3 displacement) const {
+  if (!is_path_clear_of_boxes(pose, displacement)) return false;
   const level::LoadedLevel* level = find_level(pose.instance);
-  if (!is_clear || level == nullptr) return is_clear;
+  if (level == nullptr) return true;
   const Vector3 start = pose.position + Vector3{0, 0, to_quanta(level::agent_step_height_m) + 1};
   return level->collision && !level->collision->cast_ray(start, start + displacement);
 }

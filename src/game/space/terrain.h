@@ -32,8 +32,9 @@ class Terrain {
   [[nodiscard]] Vector3 clip_to_bounds(const Pose& pose, Vector3 displacement) const;
   // Shortens a climb that leads above the world's flight ceiling, or further above it.
   [[nodiscard]] Vector3 clip_climb(Vector3 position, Vector3 displacement) const;
-  // Returns whether the straight path stays within the bounds, and hits no building and no wall of
-  // a level.
+  // Returns whether the straight path stays within the bounds, and hits no building.
+  [[nodiscard]] bool is_path_clear_of_boxes(const Pose& pose, Vector3 displacement) const;
+  // Also requires that it hits no wall of a level.
   [[nodiscard]] bool is_path_clear(const Pose& pose, Vector3 displacement) const;
 
  private:
