@@ -2,6 +2,8 @@
 
 #include <BulletCollision/BroadphaseCollision/btQuantizedBvh.h>
 
+#include <boost/container/small_vector.hpp>
+
 #include "level/limits.h"
 
 namespace nimbara::level {
@@ -35,19 +37,20 @@ btVector3 to_bullet_vector(Vector3 position) {
           static_cast<double>(position.z)};
 }
 
-class TriangleCallback final : public btNodeOverlapCallback {
- public:
-  TriangleCallback(const std::vector<Triangle>& triangles,
-                   const std::function<void(const Triangle&)>& visit)
-      : triangles_(triangles), visit_(visit) {}
+// The triangles are rarely in the cache. They load while the search continues.
+struct TriangleCollector final : btNodeOverlapCallback {
+  explicit TriangleCollector(const std::vector<Triangle>& mesh_triangles)
+      : triangles(mesh_triangles) {}
 
   void processNode(int /*part_index*/, int triangle_index) override {
-    visit_(triangles_[triangle_index]);
+    const Triangle& triangle = triangles[triangle_index];
+    __builtin_prefetch(&triangle.front());
+    __builtin_prefetch(&triangle.back().z);
+    candidates.push_back(&triangle);
   }
 
- private:
-  const std::vector<Triangle>& triangles_;
-  const std::function<void(const Triangle&)>& visit_;
+  const std::vector<Triangle>& triangles;
+  boost::container::small_vector<const Triangle*, 64> candidates;
 };
 
 }  // namespace
@@ -109,9 +112,10 @@ CollisionMesh::~CollisionMesh() = default;
 void CollisionMesh::visit_triangles(const Bounds& box,
                                     const std::function<void(const Triangle&)>& visit) const {
   if (hierarchy_ == nullptr || !bounds_.overlaps(box)) return;
-  TriangleCallback callback(triangles_, visit);
-  hierarchy_->reportAabbOverlappingNodex(&callback, to_bullet_vector(box.min),
+  TriangleCollector collector(triangles_);
+  hierarchy_->reportAabbOverlappingNodex(&collector, to_bullet_vector(box.min),
                                          to_bullet_vector(box.max));
+  for (const Triangle* triangle : collector.candidates) visit(*triangle);
 }
 
 std::optional<RayHit> CollisionMesh::cast_ray(Vector3 start, Vector3 end,
