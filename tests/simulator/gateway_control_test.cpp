@@ -74,6 +74,35 @@ TEST(GatewayControlTest, GatewayThatAloneIsSlowLosesItsClientsWithinThreeSeconds
   }
 }
 
+TEST(GatewayControlTest, RestartOfAGatewayMovesOnlyItsOwnClients) {
+  PeakCity city({.gateway_count = 8, .thread_count = 1, .sessions_per_thread = 48});
+  SimulatedHost& gateway = *city.gateways[4];
+  const std::size_t session_count = city.count_sessions(gateway);
+
+  gateway.kill();
+  EXPECT_THAT(city.run_load(9s).switch_counts,
+              testing::ElementsAre(testing::Pair("closed", session_count)));
+  gateway.restart();
+  // A character within 64 m of its standby's area stays there.
+  EXPECT_THAT(city.run_load(16s).switch_counts,
+              testing::ElementsAre(testing::Pair("recovery", testing::Gt(session_count * 9 / 10))));
+}
+
+TEST(GatewayControlTest, AreaOfALostGatewayIsDividedAfterTwentySeconds) {
+  PeakCity city({.gateway_count = 4, .thread_count = 1, .sessions_per_thread = 60});
+  city.gateways[2]->kill();
+
+  std::size_t max_session_count = 0;
+  city.run_load(32s, [&] {
+    for (const SimulatedHost* gateway : city.gateways)
+      max_session_count = std::max(max_session_count, city.count_sessions(*gateway));
+  });
+
+  EXPECT_LT(max_session_count, 100U);
+  for (const std::size_t index : {0, 1, 3})
+    EXPECT_NEAR(city.count_sessions(*city.gateways[index]), 80, 8);
+}
+
 TEST(GatewayControlTest, DelayOfMostGatewaysMovesNoClientToTheOthers) {
   PeakCity city({.gateway_count = 8});
   for (std::size_t index = 0; index < 6; ++index) city.gateways[index]->network_delay = {8ms, 10ms};

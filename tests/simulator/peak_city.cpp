@@ -6,6 +6,7 @@ namespace nimbara {
 namespace {
 
 constexpr double side_m = 8'000;
+constexpr std::size_t moves_per_payment = 25;
 
 std::size_t count_players(const PeakOptions& options) {
   return options.gateway_count * options.thread_count * options.sessions_per_thread;
@@ -84,6 +85,11 @@ PeakCity::Report PeakCity::run_load(Duration duration,
         const bool is_eastward = scheduler.get_elapsed_time() / 5s % 2 == 0;
         pending_moves_[index].push_back(
             {player.send_move({is_eastward ? 1'000 : -1'000, 0, 0}), scheduler.get_time()});
+        if (pending_moves_[index].back().sequence % moves_per_payment ==
+            index % moves_per_payment) {
+          player.send_action(make_action(players[(index + 1) % players.size()].character,
+                                         "remote_pay { amount: 1 }"));
+        }
       });
       cluster.run_for(move_interval / players.size());
     }

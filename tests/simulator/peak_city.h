@@ -32,7 +32,8 @@ class PeakCity : public ScriptedCity {
 
   // Gives each sent message the cost at which the gateways' threads use `cpu_share` on average.
   void calibrate_gateways(double cpu_share);
-  // Each player sends a move per move_interval. `start_interval` runs before each interval.
+  // Each player sends a move per move_interval, and a payment every 5 s. `start_interval` runs
+  // before each interval.
   Report run_load(Duration duration, const std::function<void()>& start_interval = {});
   [[nodiscard]] std::size_t count_sessions(const SimulatedHost& gateway) const;
   // Returns the hosts of the gateway's threads, the main one first.

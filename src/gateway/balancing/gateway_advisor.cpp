@@ -101,6 +101,7 @@ Location GatewayAdvisor::choose_location(const Object& character,
 // The gateway of the character's area is first, and its neighbors follow. Rendezvous hashing breaks
 // ties, and orders a district without areas: its characters spread evenly, and one more gateway
 // takes only its own share. The second address is on another host if the district has one.
+// The characters of a vacant area stay with the neighbors that had their standbys.
 std::vector<std::string> GatewayAdvisor::rank_gateways(ObjectId character,
                                                        Location location) const {
   const auto entry = district_areas_.find(location.district);
@@ -121,12 +122,14 @@ std::vector<std::string> GatewayAdvisor::rank_gateways(ObjectId character,
       1;
   std::vector<std::tuple<std::ptrdiff_t, std::uint64_t, const Area*>> ranks;
   for (auto area = areas.begin(); area != areas.end(); ++area) {
+    if (area->address.empty()) continue;
     const std::ptrdiff_t distance =
         std::min(std::abs(area - owner), std::ssize(areas) - std::abs(area - owner));
     ranks.emplace_back(
         area == owner || area->start == 0 ? 0 : std::max(distance, max_standby_distance),
         compute_affinity(character, area->address), &*area);
   }
+  if (ranks.empty()) return {};
   std::ranges::sort(ranks);
   std::vector<std::string_view> addresses;
   addresses.reserve(ranks.size());

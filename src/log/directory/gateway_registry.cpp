@@ -18,6 +18,7 @@ constexpr Duration plan_interval = 500ms;
 constexpr Duration first_plan_delay = 1'500ms;
 constexpr Duration sample_interval = 5ms;
 constexpr Duration report_timeout = 3s;
+constexpr Duration vacancy_duration = 20s;  // Outlasts a restart.
 constexpr Duration min_area_lifetime = 5s;  // Clients need this long to follow a change.
 // The sessions of a failed gateway count twice until its report expires.
 constexpr Duration imbalance_tolerance = report_timeout + 2 * plan_interval;
@@ -56,10 +57,7 @@ void GatewayRegistry::handle_report(ConnectionId connection, const std::string& 
   }
   slow_gateways_.record_report(connection, report, now);
   if (report.is_unadvertised()) return;
-  if (report.is_leaving()) {
-    gateways_.erase(report.address());
-    return;
-  }
+  if (report.is_leaving()) return remove_gateway(report.address(), now);
   // A gateway past the limit still serves the clients that dial it.
   if (gateways_.size() == max_gateway_count && !gateways_.contains(report.address())) return;
   const auto [entry, is_new] = gateways_.try_emplace(report.address());
@@ -68,6 +66,8 @@ void GatewayRegistry::handle_report(ConnectionId connection, const std::string& 
        ++index) {
     gateway.area_starts[report.shards(index)] = report.area_starts(index);
   }
+  if (auto vacancy = vacancies_.extract(report.address()))
+    gateway.area_starts = std::move(vacancy.mapped().area_starts);
   if (is_new && report.is_contended()) pacer_.record_contention(now);
   if (std::exchange(gateway.connection, connection) != connection) gateway.has_directory = false;
   gateway.report_time = now;
@@ -83,8 +83,11 @@ Instant GatewayRegistry::poll(Instant now) {
   if (was_paused) {
     for (auto& [address, gateway] : gateways_) gateway.report_time = now;
   }
-  std::erase_if(gateways_,
-                [&](const auto& entry) { return now - entry.second.report_time > report_timeout; });
+  for (auto entry = gateways_.begin(); entry != gateways_.end();) {
+    const auto& [address, gateway] = *entry++;
+    if (now - gateway.report_time > report_timeout) remove_gateway(address, now);
+  }
+  std::erase_if(vacancies_, [&](const auto& entry) { return now >= entry.second.end_time; });
   if (gateways_.empty()) return Instant::max();
   assign_districts();
   assign_areas(now);
@@ -106,6 +109,28 @@ Instant GatewayRegistry::sample_characters(Instant now) {
     sample_time_ = now + (is_needed ? sample_interval : plan_interval);
   }
   return sample_time_;
+}
+
+void GatewayRegistry::remove_gateway(const std::string& address, Instant now) {
+  auto gateway = gateways_.extract(address);
+  if (!gateway) return;
+  std::erase_if(gateway.mapped().area_starts, [](const auto& entry) { return entry.second == 0; });
+  vacancies_[gateway.key()] = {std::move(gateway.mapped().area_starts), now + vacancy_duration};
+}
+
+// A new gateway of the district needs an area, so it ends the vacancies.
+bool GatewayRegistry::hold_vacancies(std::uint32_t shard, const std::vector<std::uint64_t>& starts,
+                                     Instant now) {
+  const bool is_complete = std::ranges::count(starts, 0) == 0;
+  Instant end_time = Instant::min();
+  for (auto& [address, vacancy] : vacancies_) {
+    if (!is_complete) vacancy.area_starts.erase(shard);
+    if (vacancy.area_starts.contains(shard)) end_time = std::max(end_time, vacancy.end_time);
+  }
+  if (end_time == Instant::min()) return false;
+  // The preceding gateway would otherwise have two areas for the imbalance_tolerance.
+  area_schedules_[shard].change_time = std::min(end_time, now + imbalance_tolerance);
+  return true;
 }
 
 void GatewayRegistry::assign_districts() {
@@ -157,6 +182,7 @@ void GatewayRegistry::assign_areas(Instant now) {
     }
   }
   for (auto& [shard, starts] : district_starts) {
+    if (hold_vacancies(shard, starts, now)) continue;
     const std::vector<std::uint64_t> previous_starts = starts;
     coordinator::plan_areas(session_counts[shard], starts);
     if (ShardId{shard} == directory_shard)
@@ -202,11 +228,16 @@ std::vector<coordinator::GatewayLoad> GatewayRegistry::collect_loads() const {
 }
 
 void GatewayRegistry::send_directory(const proto::MoveLimits& limits) {
+  std::map<std::string, const std::map<std::uint32_t, std::uint64_t>*> area_starts;
+  for (const auto& [address, gateway] : gateways_) area_starts[address] = &gateway.area_starts;
+  for (const auto& [address, vacancy] : vacancies_) {
+    if (!vacancy.area_starts.empty()) area_starts[address] = &vacancy.area_starts;
+  }
   proto::GatewayDirectory directory;
-  for (const auto& [address, gateway] : gateways_) {
+  for (const auto& [address, starts] : area_starts) {
     proto::GatewayDirectory::Entry& entry = *directory.add_gateways();
-    entry.set_address(address);
-    for (const auto& [shard, start] : gateway.area_starts) {
+    if (gateways_.contains(address)) entry.set_address(address);
+    for (const auto& [shard, start] : *starts) {
       entry.add_shards(shard);
       entry.add_area_starts(start);
     }

@@ -34,6 +34,13 @@ class GatewayRegistry {
     bool has_directory = false;
   };
 
+  // The areas of a gateway that has left. Its clients stay on their standbys meanwhile, so its
+  // restart moves no others.
+  struct Vacancy {
+    std::map<std::uint32_t, std::uint64_t> area_starts;
+    Instant end_time;
+  };
+
   struct AreaSchedule {
     Instant change_time;       // The earliest time at which an imbalance changes the areas.
     double session_count = 0;  // When change_time was last postponed.
@@ -41,14 +48,19 @@ class GatewayRegistry {
 
   // Returns the time of the next call.
   [[nodiscard]] Instant sample_characters(Instant now);
+  void remove_gateway(const std::string& address, Instant now);
   void assign_districts();
+  // Returns whether `shard` keeps a vacant area. `starts` has the areas of its present gateways.
+  [[nodiscard]] bool hold_vacancies(std::uint32_t shard, const std::vector<std::uint64_t>& starts,
+                                    Instant now);
   void assign_areas(Instant now);
   [[nodiscard]] std::vector<coordinator::GatewayLoad> collect_loads() const;
   void send_directory(const proto::MoveLimits& limits);
 
   const Authority& authority_;
   PeerTable& peers_;
-  std::map<std::string, Gateway> gateways_;  // By address.
+  std::map<std::string, Gateway> gateways_;   // By address.
+  std::map<std::string, Vacancy> vacancies_;  // By address.
   // The two parts of the latest GatewayDirectory, each serialized as one.
   std::string entries_;
   std::string limits_;
