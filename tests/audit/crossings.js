@@ -12,6 +12,7 @@ const VISIT_DURATION_MS = 500;
 export class Crossings {
   #seals = new Map(); // By root in transit.
   #importTimes = new Map();
+  #sealedEpochs = new Map(); // Of the latest seal, by root. A repeated import may follow the deletion of its root.
 
   constructor(replay) {
     this.replay = replay;
@@ -20,8 +21,8 @@ export class Crossings {
   // Whether the replay has the seals of an import, the imports of a release, or an observed record.
   areCausesApplied({ import_entries: entries, release_entries: release, observe_shard: observation }) {
     if (observation) return this.replay.fences.hasObservedRecord(observation);
-    const { objects, messages, usedIds } = this.replay;
-    const isSealed = ({ objects: [root] }) => objects.get(root.id)?.epoch >= Number(root.epoch);
+    const { messages, usedIds } = this.replay;
+    const isSealed = ({ objects: [root] }) => this.#sealedEpochs.get(root.id) >= Number(root.epoch);
     const isSent = ({ message }) =>
       !message ||
       (usedIds.has(message.id) &&
@@ -56,6 +57,7 @@ export class Crossings {
     if (!(Number(epoch) > object.epoch))
       observer.report("P5", `object ${id} is sealed at epoch ${epoch} after ${object.epoch}`);
     Object.assign(object, { shard: IN_TRANSIT, session: 0, partition: 0, epoch: Number(epoch) });
+    this.#sealedEpochs.set(id, object.epoch);
     object.destinationShard = destination_shard;
     this.#seals.set(id, {
       id,
@@ -104,7 +106,10 @@ export class Crossings {
   #importGroup({ objects: messages }) {
     const { replay } = this;
     const { report, count } = replay.observer;
-    if (this.#seals.get(messages[0].id)?.epoch !== Number(messages[0].epoch)) return [];
+    if (this.#seals.get(messages[0].id)?.epoch !== Number(messages[0].epoch)) {
+      count(replay.objects.has(messages[0].id) ? "repeated import" : "repeated import of a deleted root");
+      return [];
+    }
     const roots = messages.filter(({ holder }) => !holder).map(({ id }) => replay.objects.get(id));
     const countObjects = (id) =>
       [...replay.getContents(id)].reduce((sum, item) => sum + countObjects(item), 1);
