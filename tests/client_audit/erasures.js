@@ -41,7 +41,7 @@ export async function runErasures(cluster, record, random, reader, isRunning) {
     if ([1, 2].includes(count % 4)) await eraseSubject(cluster, subject);
     if (count % 4 === 1) subject.staysOnline = await waitUntil("the session ends", () => !visit.client.isLoggedIn).then(() => false, () => true);
     subject.queryTime = performance.now();
-    subject.profileCount = (await reader.callAction("count_profiles", { number: record.subjects.indexOf(subject) })).detail;
+    subject.profileCount = await reader.repeatAction("count_profiles", { number: record.subjects.indexOf(subject) });
     if (isRunning()) await sleep(INTERVAL_MS);
   }
 }

@@ -58,7 +58,7 @@ export async function runImports(cluster, record, reader, isRunning) {
     record.imports.push(entry);
     await interruptImport(cluster, proxies, entry);
     await Promise.all([completeImport(cluster, entry), completeImport(cluster, entry)]);
-    entry.queriedCount = (await reader.callAction("delete_entry", { batch: entry.batch, number: 0 })).detail;
+    entry.queriedCount = await reader.repeatAction("delete_entry", { batch: entry.batch, number: 0 });
     await completeImport(cluster, entry);
     for (const endTime = performance.now() + INTERVAL_MS; isRunning() && performance.now() < endTime;) await sleep(100);
   } while (isRunning());

@@ -62,12 +62,20 @@ export class Resident {
 
   // Every second resident drives a vehicle.
   async setUp(position) {
-    const { detail: vehicle } = await this.callAction("set_up", { position, needs_vehicle: this.index % 2 === 1 });
+    const vehicle = await this.repeatAction("set_up", { position, needs_vehicle: this.index % 2 === 1 });
     if (vehicle) await this.#recordAction("mount", {}, this.client.actions.mount(vehicle));
   }
 
   callAction(name, values = {}) {
     return this.#recordAction(name, values, this.client.actions.call(name, values));
+  }
+
+  // Returns the detail of the first success. A starved city may refuse an action, which then changes nothing.
+  async repeatAction(name, values) {
+    for (;;) {
+      const { code, detail } = await this.callAction(name, values);
+      if (code !== "unavailable" && code !== "rate_limited") return detail;
+    }
   }
 
   // An aimed attack on another room has its origin 1.5 m toward the target, which may be behind the wall.

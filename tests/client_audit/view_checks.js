@@ -86,9 +86,10 @@ class SessionChecker {
   checkRemoval(frame, state) {
     const { time } = frame;
     if (!state || time < this.startTime || this.hasDeparted(state.id, time) || this.hasDeparted(this.session.character, time)) return;
-    if (frame.hasWelcome && this.shardCount > 1 && overlapsInterval(this.faults, time - FAILOVER_MS, time)) return;
+    const mayLackShard = frame.hasWelcome && this.shardCount > 1;
+    if (mayLackShard && overlapsInterval(this.faults, time - FAILOVER_MS, time)) return;
     const laterStates = this.sortedTimelines.get(state.id).filter((other) => other.tick >= state.tick && other.time < time + 300);
-    if (laterStates.every((other) => getDistance(other, frame) < CLOSE_DISTANCE_M)) this.reportState("flicker", frame, state);
+    if (laterStates.every((other) => getDistance(other, frame) < CLOSE_DISTANCE_M)) this.reportState(mayLackShard ? "incomplete_welcome" : "flicker", frame, state);
   }
 
   checkFreshness(frame) {
