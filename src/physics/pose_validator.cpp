@@ -17,6 +17,8 @@ constexpr Capsule core_capsule{quanta_per_meter * 6 / 10, quanta_per_meter, 0.1 
 // How far an engine's feet may be above and below the ground that carries them.
 constexpr std::int32_t support_depth = quanta_per_meter * 3 / 10;
 constexpr std::int32_t max_sink_depth = quanta_per_meter / 5;
+// How far beside the middle of the straight line a passage may lead.
+constexpr std::array detour_widths_m{0.2, -0.2, 0.45, -0.45};
 // A surface whose normal has a lower z is a wall, which slows no fall.
 constexpr double min_contact_normal_z = 0.15;
 
@@ -76,12 +78,23 @@ bool crosses_axis(const LocalGeometry& geometry, Vector3 position, std::int32_t 
       .has_value();
 }
 
-// The straight line between two reports may cut the edge of a ledge.
+// The straight line between two reports may cut the edge of a ledge, or a corner that the body has
+// slid around.
 bool has_free_passage(const LocalGeometry& geometry, Vector3 start, Vector3 end) {
   const Vector3 corner =
       end.z > start.z ? Vector3{start.x, start.y, end.z} : Vector3{end.x, end.y, start.z};
-  return is_segment_free(geometry, start, end) ||
-         (is_segment_free(geometry, start, corner) && is_segment_free(geometry, corner, end));
+  const auto is_detour_free = [&](Vector3 point) {
+    return is_segment_free(geometry, start, point) && is_segment_free(geometry, point, end);
+  };
+  if (is_segment_free(geometry, start, end) || is_detour_free(corner)) return true;
+  const glm::dvec3 side{start.y - end.y, end.x - start.x, 0};
+  const double length = glm::length(side);
+  return std::ranges::any_of(detour_widths_m, [&](double width_m) {
+    const double width = width_m * quanta_per_meter;
+    return length > 2.5 * std::abs(width) &&
+           is_detour_free(level::interpolate_position(start, end, 0.5) +
+                          to_displacement(side * (width / length)));
+  });
 }
 
 Violation check_passage(const LocalGeometry& geometry, Vector3 start, std::int32_t max_height,

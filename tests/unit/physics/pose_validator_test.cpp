@@ -94,6 +94,14 @@ TEST_F(PoseValidatorTest, NoSequenceOfReportsClimbsAWallOrASteepSlope) {
   }
 }
 
+TEST_F(PoseValidatorTest, ReportMayCutACornerButPassesNoPillar) {
+  add_profile({{-50, 10}, {50, 10}});
+  add_box(make_position(0, 0, 10), make_position(1, 1, 15));
+  restart_at(make_position(0.25, -0.25, 10.9));
+  EXPECT_EQ(report_position(make_position(-0.5, 0.35, 10.9)), Violation::none);
+  EXPECT_EQ(report_position(make_position(1.3, 0.35, 10.9)), Violation::obstructed);
+}
+
 TEST_F(PoseValidatorTest, NeitherReportsNorMovesPushTheAxisIntoAWall) {
   add_profile({{-50, 10}, {0, 10}, {0, 20}});
   restart_at(make_position(-0.5, 0, 10));
