@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <sstream>
 
 #include "operations/history/database/time_text.h"
@@ -26,7 +28,12 @@ ErasureList read_erasure_list(const std::filesystem::path& file) {
   ErasureList list;
   if (!std::filesystem::exists(file)) return list;
   storage::PosixFileSystem file_system;
-  std::istringstream lines(storage::read_file(file_system, file));
+  std::string text = storage::read_file(file_system, file);
+  boost::replace_all(text, "\xEF\xBB\xBF",
+                     "");  // Concatenated lists have several byte order marks.
+  boost::replace_all(text, "\r\n", "\n");
+  std::ranges::replace(text, '\r', '\n');
+  std::istringstream lines(text);
   std::string line;
   for (std::size_t number = 1; std::getline(lines, line); ++number) {
     std::istringstream words(line);
@@ -35,8 +42,8 @@ ErasureList read_erasure_list(const std::filesystem::path& file) {
     std::uint32_t checksum = 0;
     if (!(words >> time)) continue;
     try {
-      if (!(words >> id >> std::hex >> checksum))
-        throw std::invalid_argument("expected TIME ID CHECKSUM");
+      if (std::string rest; !(words >> id >> std::hex >> checksum) || words >> rest)
+        throw std::invalid_argument("expected one TIME ID CHECKSUM on each line, in UTF-8");
       list[{ObjectId{id}, checksum}] = parse_time(time, WallTime::clock::now());
     } catch (const std::invalid_argument& error) {
       throw std::runtime_error(fmt::format("{}:{}: {}", file.string(), number, error.what()));
