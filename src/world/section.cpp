@@ -66,7 +66,8 @@ std::optional<bool> Section::read_boolean(std::string_view key) {
 }
 
 std::optional<std::int64_t> Section::read_integer(std::string_view key, Range<std::int64_t> range) {
-  const toml::node* node = find_node(key, toml::node_type::integer, "an integer, without quotes");
+  const toml::node* node =
+      find_node(key, toml::node_type::integer, "an integer, without quotes or a decimal point");
   if (node == nullptr) return std::nullopt;
   const auto value = node->ref<std::int64_t>();
   if (value >= range.min && value <= range.max) return value;

@@ -3,6 +3,7 @@
 
 #include <boost/algorithm/string.hpp>
 #include <charconv>
+#include <regex>
 #include <set>
 
 #include "operations/import/row_source.h"
@@ -43,7 +44,10 @@ Number parse_number(const std::string& cell, std::string_view expectation) {
   Number number{};
   const char* end = text.data() + text.size();
   const auto result = std::from_chars(text.data() + (text.starts_with('+') ? 1 : 0), end, number);
-  if (result.ec == std::errc{} && result.ptr == end) return number;
+  // Data frames and DECIMAL columns write integers so. In "1.000" the point may separate thousands.
+  const std::string_view rest(result.ptr, end);
+  const bool has_zero_fraction = std::is_integral_v<Number> && (rest == ".0" || rest == ".00");
+  if (result.ec == std::errc{} && (rest.empty() || has_zero_fraction)) return number;
   throw InvalidRow(fmt::format("\"{:.40}\" is not {}", text, expectation));
 }
 
@@ -52,6 +56,15 @@ bool parse_boolean(const std::string& cell) {
   if (text == "true" || text == "yes" || text == "1") return true;
   if (text == "false" || text == "no" || text == "0") return false;
   throw InvalidRow(fmt::format("\"{:.40}\" is none of true, false, yes, no, 1 and 0", cell));
+}
+
+// A spreadsheet shows and saves a long number, such as a Steam or Discord id, without its last
+// digits.
+void reject_rounded_identifier(const std::string& cell) {
+  static const std::regex pattern(R"(\d[.,]\d{1,20}[Ee]\+\d\d)");
+  if (cell.find('+') == std::string::npos || !std::regex_match(cell, pattern)) return;
+  throw InvalidRow(fmt::format(
+      "\"{}\" is a number that a spreadsheet has rounded; export the column as text", cell));
 }
 
 // An empty cell is absent, as are the forms in which databases write SQL's NULL.
@@ -123,6 +136,9 @@ class CsvSource final : public RowSource {
       if (!line && byte_count == 0) return false;
       if (!line || byte_count > max_row_byte_count)
         abandon_file("a quoted cell has no closing quote");
+      // Excel's directive; the header has the same delimiter.
+      if (columns_.empty() && byte_count == 0 && line->size() == 5 && line->starts_with("sep="))
+        continue;
       // No column name has one of the delimiters.
       if (const std::size_t index = line->find_first_of(",;\t");
           columns_.empty() && index != std::string::npos)
@@ -182,6 +198,8 @@ class CsvSource final : public RowSource {
   void convert_cell(std::size_t index, const proto::TypeDefinition* type, toml::table& row,
                     toml::table& fields) const {
     const std::string_view column = columns_[index];
+    if (column == "account" || column == "id" || column == "holder" || column == "unique_key")
+      reject_rounded_identifier(cells_[index]);
     if (!column.starts_with(field_prefix))
       return insert_cell(row, column, get_property_type(column), cells_[index]);
     const std::string_view name = column.substr(field_prefix.size());

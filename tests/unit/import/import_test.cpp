@@ -215,6 +215,12 @@ TEST_F(ImportTest, ReadsCsvAsSpreadsheetsSaveIt) {
   EXPECT_EQ(get_field(note, "tags").list().elements_size(), 2);
 }
 
+TEST_F(ImportTest, ReadsDelimiterDirectiveAndZeroFractions) {
+  import_files({{"a.csv", "sep=;\r\ntype;id;balance\r\nnote;1;1520.0\r\nnote;2;35.00\r\n"}});
+  EXPECT_EQ(authority_->get_store().get(ObjectId{1}).data->balance(), 1'520);
+  EXPECT_EQ(authority_->get_store().get(ObjectId{2}).data->balance(), 35);
+}
+
 TEST_F(ImportTest, UsesDefaultsOfEditedWorld) {
   proto::Record edit;
   *edit.mutable_change_definition() =
@@ -259,6 +265,12 @@ TEST_F(ImportTest, NamesLineAndCauseOfEachError) {
   const std::vector<std::array<std::string, 3>> cases{
       {"a.csv", "type,id,fields.text,balance\nnote,1,\"a\nb\",\nnote,2,,\"1,500\"\n",
        ":4: balance: \"1,500\" is not an integer"},
+      {"a.csv", "type,id,balance\nnote,1,48.000\n", ":2: balance: \"48.000\" is not an integer"},
+      {"a.csv", "type,id,balance\nnote,1,48.50\n", ":2: balance: \"48.50\" is not an integer"},
+      {"a.csv", "type,account\ncharacter,7.65612E+16\n",
+       ":2: account: \"7.65612E+16\" is a number that a spreadsheet has rounded"},
+      {"a.jsonl", R"({"type":"note","id":1,"balance":4.0})",
+       ":1: balance: expected an integer, without quotes or a decimal point"},
       {"a.csv", "type,id\nnote,1\nnote,1\n", ":3: id: a.csv:2 is also the note \"1\""},
       {"a.csv", "type,id\nnote,1,2\n", ":2: cell 3 has no column"},
       {"a.csv", "type,id\nnote\n", ":2: the row has 1 cells"},
