@@ -49,6 +49,7 @@ void FramePublisher::follow_character(const Object& character) {
   // The first call precedes the login's request, and follows any backlog of the character's feed.
   if (std::exchange(viewpoint_, &viewpoint) == nullptr && !is_resumed_)
     events_.get_delivery().skip_events_before(context_.environment.get_time());
+  view_.follow_viewer(viewpoint);
   const GroupTable& groups = context_.feeds.world.get_groups();
   const GroupTable::GroupNumber number =
       groups.find_group_number(context_.feeds.world.get_store().get_index(viewpoint));

@@ -18,6 +18,14 @@ bool ClientView::has_withheld_group(ViewWorkspace& workspace, const Object& view
   });
 }
 
+void ClientView::follow_viewer(const Object& viewer) {
+  if (origin_ && (origin_->instance != viewer.pose.instance ||
+                  get_distance(origin_->center, to_view_units(viewer.pose.position)) >
+                      max_viewer_displacement)) {
+    origin_.reset();
+  }
+}
+
 void ClientView::write_frame(ViewWorkspace& workspace, FramePlan plan, const Object& character,
                              const Object& viewer, proto::Frame& frame) {
   FrameScope scope = make_scope(workspace, viewer);
@@ -81,11 +89,7 @@ FrameScope ClientView::make_scope(ViewWorkspace& workspace, const Object& viewer
 void ClientView::add_urgent_updates(const FrameScope& scope, FramePlan& plan) const {
   plan.has_tile_updates |= scope.withheld.removed_ids != removed_ids_;
   if (plan.is_throttled && !plan.has_tile_updates) return;
-  if (origin_ && origin_->instance == scope.instance &&
-      origin_->definition_version == policy_.definition_version &&
-      get_distance(origin_->center, scope.center) <= max_viewer_displacement) {
-    return;
-  }
+  if (origin_ && origin_->definition_version == policy_.definition_version) return;
   plan.has_tile_updates = true;
   plan.mid_rows = plan.far_rows = RowSelection::all;
 }

@@ -9,7 +9,7 @@
 
 namespace nimbara::gateway {
 
-// In both methods, `viewer` is the character or the one that it spectates.
+// In all methods, `viewer` is the character or the one that it spectates.
 class ClientView {
  public:
   ClientView(MirroredWorld& world, const ViewPolicy& policy, const FeedPositions& positions)
@@ -22,6 +22,9 @@ class ClientView {
   }
   // Returns whether a frame would withhold a group in range until its feeds agree.
   [[nodiscard]] bool has_withheld_group(ViewWorkspace& workspace, const Object& viewer);
+  // Call it in each round, with or without a frame: the subscription follows the viewer, so the
+  // mirror may lose objects of this view even if the viewer returns before the next frame.
+  void follow_viewer(const Object& viewer);
   // Sets Frame.view and Frame.postures. A view may omit any number of rounds.
   void write_frame(ViewWorkspace& workspace, FramePlan plan, const Object& character,
                    const Object& viewer, proto::Frame& frame);
@@ -47,8 +50,8 @@ class ClientView {
   OwnGroupLayer own_group_layer_;
   BaseLayer base_layer_;
   PostureLayer posture_layer_;
-  ObjectIndex viewer_ = 0;  // Storage for the own group of a viewer without links.
-  std::optional<UpdateOrigin> origin_;
+  ObjectIndex viewer_ = 0;              // Storage for the own group of a viewer without links.
+  std::optional<UpdateOrigin> origin_;  // Absent once the viewer has been too far from it.
   Vector3 sent_center_;
   bool needs_viewpoint_ = true;  // With the next tile updates.
   float near_radius_ = 0;

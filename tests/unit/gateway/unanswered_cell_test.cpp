@@ -125,6 +125,35 @@ TYPED_TEST(UnansweredCellTest, RapidTeleportsShowEveryPassedObject) {
   EXPECT_EQ(props.size(), 0U);
 }
 
+// No frame shows the excursion, because each waits for the holder topic of a new link. Meanwhile
+// the gateway unsubscribes from the cell of the prop.
+TYPED_TEST(UnansweredCellTest, NoObjectLeavesAfterTheFrameThatEndsAnExcursion) {
+  const ObjectId prop = this->add_prop(154);
+  Player& viewer = this->start_viewer(250ms);
+  const ObjectId character = viewer.get_client().get_character();
+  const auto teleport_viewer = [&](double y_m, const std::vector<std::uint64_t>& links) {
+    this->get_log().edit_object(character, [=](Object& object, proto::ObjectData& data) {
+      object.pose = make_pose(TestFixture::x_m, y_m);
+      data.mutable_links()->Assign(links.begin(), links.end());
+    });
+  };
+  // Each iteration returns at another phase of the tile updates.
+  for (int y_m = 65; y_m < 69; ++y_m) {
+    for (const std::uint64_t absent_id : {9'001, 9'002}) {
+      teleport_viewer(2'000, {absent_id});
+      this->run_for(150ms);
+    }
+    teleport_viewer(y_m, {});
+    ASSERT_TRUE(
+        this->cluster_.run_until([&] { return this->find_y_m(viewer, character) >= y_m; }, 1s));
+    ASSERT_EQ(this->find_y_m(viewer, character), y_m);
+    viewer.removal_counts.clear();
+    this->run_for(1s + fake_slot_duration);
+    EXPECT_THAT(viewer.removal_counts, IsEmpty()) << "y_m " << y_m;
+    EXPECT_EQ(this->find_y_m(viewer, prop), 154);
+  }
+}
+
 using UnansweredDistrictCellTest = DistrictFixture;
 
 // Shard 1 answers a LocateRequest before the subscription to the cell of the imported root.
