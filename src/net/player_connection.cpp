@@ -199,7 +199,7 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
   void enqueue_frame(Opcode opcode, std::string payload) {
     std::optional<std::uint32_t> masking_key;
     if (key_generator_) masking_key = (*key_generator_)();
-    stream_->enqueue_frame(encode_frame(opcode, std::move(payload), masking_key));
+    stream_->enqueue_frame({opcode, masking_key, std::move(payload)});
   }
 
   void enqueue_pong() {

@@ -15,9 +15,10 @@ std::string PlayerStream::decrypt(std::string_view records, boost::beast::flat_b
   return tls_->decrypt(records, plaintext);
 }
 
-void PlayerStream::enqueue_frame(std::string frame) {
+void PlayerStream::enqueue_frame(Frame frame) {
   const std::scoped_lock lock(mutex_);
-  frames_ = frames_.empty() ? std::move(frame) : std::move(frames_) + frame;
+  payload_byte_count_ += frame.payload.size();
+  frames_.push_back(std::move(frame));
 }
 
 void PlayerStream::enqueue_end() {
@@ -27,7 +28,7 @@ void PlayerStream::enqueue_end() {
 
 std::size_t PlayerStream::get_queued_byte_count() const {
   const std::scoped_lock lock(mutex_);
-  return frames_.size() + output_.size() - written_byte_count_;
+  return payload_byte_count_ + output_.size() - written_byte_count_;
 }
 
 bool PlayerStream::is_blocked() const {
@@ -68,8 +69,13 @@ void PlayerStream::detach_socket() {
 std::string_view PlayerStream::take_wire_bytes() {
   thread_local std::string frames;
   thread_local boost::beast::flat_buffer records;
-  std::string(std::move(frames_)).swap(frames);
+  frames.clear();
+  for (auto& [opcode, masking_key, payload] : frames_) {
+    std::string frame = encode_frame(opcode, std::move(payload), masking_key);
+    frames_.size() == 1 ? frames = std::move(frame) : frames += frame;
+  }
   frames_.clear();
+  payload_byte_count_ = 0;
   if (!tls_ || frames.empty()) return frames;
   records.clear();
   if (!tls_->encrypt_into(frames, records))

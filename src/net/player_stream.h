@@ -1,16 +1,25 @@
 // The TLS session and the send queue of an established player link. Private to src/net.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <memory>
 #include <mutex>
 
 #include "net/tls_session.h"
+#include "net/websocket_frames.h"
 
 namespace nimbara::net {
 
 // Any thread may call write_queue; the other methods belong to the loop's thread.
 class PlayerStream {
  public:
+  // The arguments of encode_frame, whose copy is left to the thread that writes.
+  struct Frame {
+    Opcode opcode{};
+    std::optional<std::uint32_t> masking_key;
+    std::string payload;
+  };
+
   // `tls` is null for ws://. `descriptor` must stay open until detach_socket.
   PlayerStream(std::unique_ptr<TlsSession> tls, int descriptor)
       : tls_(std::move(tls)), descriptor_(descriptor) {}
@@ -20,7 +29,7 @@ class PlayerStream {
   // See TlsSession::decrypt. Requires has_tls.
   [[nodiscard]] std::string decrypt(std::string_view records, boost::beast::flat_buffer& plaintext);
 
-  void enqueue_frame(std::string frame);
+  void enqueue_frame(Frame frame);
   // The socket is shut down for sending when it has accepted the queue.
   void enqueue_end();
   [[nodiscard]] std::size_t get_queued_byte_count() const;
@@ -45,7 +54,8 @@ class PlayerStream {
   mutable std::mutex mutex_;  // Guards *tls_ and the following members.
   int descriptor_;
   bool has_end_ = false;
-  std::string frames_;  // Enqueued since the latest write.
+  boost::container::small_vector<Frame, 1> frames_;  // Enqueued since the latest write.
+  std::size_t payload_byte_count_ = 0;               // The sum over frames_.
   // What the socket has not accepted at once. The first written_byte_count_ bytes are sent by now.
   std::string output_;
   std::size_t written_byte_count_ = 0;

@@ -6,7 +6,7 @@ namespace nimbara::net {
 namespace {
 
 // A burst of at most this many writes is not worth a wake-up.
-constexpr std::size_t max_direct_write_count = 16;
+constexpr std::size_t max_direct_write_count = 6;
 // A further thread wakes when each active one has a backlog of this many streams.
 constexpr std::size_t backlog_per_thread = 12;
 // Above it the loop's thread writes too, so that its own delay shows a shortage of CPU time.
