@@ -119,6 +119,8 @@ Instant RoundPublisher::get_notice_time() const {
 void RoundPublisher::prepare_round(std::optional<Round> round, Instant now) {
   NIMBARA_CHECK(!is_suspended(), "a round started with {} connections left of the previous one",
                 remaining_connections_.size());
+  // The log then answers the joining sessions during the round.
+  context_.feeds.links.flush_subscriptions();
   round_ = std::move(round);
   start_time_ = now;
   start_cpu_time_ = context_.environment.get_cpu_time();

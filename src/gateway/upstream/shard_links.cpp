@@ -144,8 +144,12 @@ Instant ShardLinks::send_inputs() {
   return deadline;
 }
 
-Instant ShardLinks::poll() {
+void ShardLinks::flush_subscriptions() {
   for (auto& [shard, feed] : get_feeds()) feed.subscription.flush_subscriptions();
+}
+
+Instant ShardLinks::poll() {
+  flush_subscriptions();
   const Instant deadline = send_inputs();
   return std::min(deadline, pool_.poll());
 }

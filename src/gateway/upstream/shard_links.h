@@ -79,6 +79,7 @@ class ShardLinks {
   [[nodiscard]] Instant get_urgent_read_time(Instant now) const;
   // Sends the inputs that are due. Returns the next deadline.
   Instant send_inputs();
+  void flush_subscriptions();
   // Sends the changes of topics and the inputs, and dials. Returns the next deadline.
   [[nodiscard]] Instant poll();
 
