@@ -18,7 +18,7 @@ constexpr Duration straggler_timeout = 4ms;
 // so that the gateway is free to relay the last inputs for the next step.
 constexpr int follow_up_delay_percent = 25;
 constexpr int follow_up_end_percent = 70;
-// Each early round encodes its tiles again, so it must save a noticeable wait.
+// Each early round encodes its tiles again, so it starts only after this long without a step.
 constexpr Duration early_round_interval = 2ms;
 constexpr int max_early_round_count = 3;
 constexpr std::size_t max_due_slot_count = 4;
@@ -128,7 +128,7 @@ Instant RoundScheduler::get_early_deadline() const {
       highest_slot_ != get_successor(published_slot_) || is_coalescing()) {
     return Instant::max();
   }
-  return std::max(first_step_time_, early_.start_time) + early_round_interval;
+  return std::max(latest_step_time_, early_.start_time) + early_round_interval;
 }
 
 Round RoundScheduler::start_early_round(Instant now) {
@@ -180,6 +180,7 @@ void RoundScheduler::record_step(const proto::BatchHeader& header, Instant now,
   progress.highest_slot = std::max(progress.highest_slot, slot);
   highest_slot_ = std::max(highest_slot_, slot);
   if (unsent_slots_.empty()) first_step_time_ = now;
+  latest_step_time_ = now;
   insert_slot(slot, unsent_slots_);
   if (header.type() == proto::BATCH_CATCH_UP && slot <= published_slot_) {
     follow_up_deadline_ = get_follow_up_time();

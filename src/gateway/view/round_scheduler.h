@@ -87,6 +87,7 @@ class RoundScheduler {
   std::vector<Slot> postponed_slots_;
   // Meaningful while unsent_slots_ has an element.
   Instant first_step_time_;
+  Instant latest_step_time_;
   Instant step_deadline_ = Instant::max();
   std::optional<Instant> quorum_time_;           // Since then, most awaited steps have arrived.
   Instant follow_up_deadline_ = Instant::max();  // For catch-up steps and overdue actions.
