@@ -50,6 +50,10 @@ class FramePublisher {
 
   // Returns false if the session may omit `round`.
   [[nodiscard]] bool needs_round(const Round& round) const;
+  // By the session's phase alone.
+  [[nodiscard]] bool are_tile_updates_due(const Round& round) const {
+    return make_frame_plan(context_.definition.get_policy(), round, view_phase_).has_tile_updates;
+  }
   // As in PlayerSession. Without `character` the round sends nothing.
   void prepare_round(const Object* character);
   void publish_round(const std::optional<Round>& round, FrameScratch& scratch, Instant now);

@@ -85,6 +85,9 @@ class PlayerSession {
   void expire_requests() { inputs_.expire_requests(); }
 
   [[nodiscard]] bool needs_round(const Round& round) const { return frames_.needs_round(round); }
+  [[nodiscard]] bool are_tile_updates_due(const Round& round) const {
+    return frames_.are_tile_updates_due(round);
+  }
   // Call both once in every round that it needs, from a successful try_complete_join on. Without
   // `round` the second sends only a first frame.
   void prepare_round();

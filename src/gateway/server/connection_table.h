@@ -69,6 +69,16 @@ class ConnectionTable {
     });
   }
 
+  // Calls `visit(connection, view_size)` for the open established connections, with the sizes of
+  // the latest sort_established_sessions.
+  template <typename Visitor>
+  void visit_views(Visitor visit) {
+    visit_records(ConnectionState::established, [&](Record& record) {
+      if (!record.connection.get_channel().is_closed())
+        visit(record.connection, get_entry(record).view_size);
+    });
+  }
+
   static constexpr std::array session_states{ConnectionState::established, ConnectionState::joined,
                                              ConnectionState::joining, ConnectionState::routing};
 

@@ -15,6 +15,8 @@ constexpr Duration join_round_interval = 2ms;
 constexpr std::size_t max_observer_notice_session_count = 256;
 // An early round is suspended at this interval, to check for the awaited steps.
 constexpr Duration early_round_slice = 1ms;
+// A frame with tile updates costs as much as this many others (journal/frame-writers.md).
+constexpr std::size_t tile_update_cost_factor = 3;
 
 }  // namespace
 
@@ -66,10 +68,10 @@ void RoundPublisher::send_frames(Instant now) {
   for (; !remaining_connections_.empty(); remaining_connections_.pop_back()) {
     if (now >= read_time) return;
     if (remaining_connections_.size() > 1) {
-      const PlayerConnection* next = remaining_connections_.end()[-2];
+      const PlayerConnection* next = remaining_connections_.end()[-2].connection;
       nimbara::prefetch_range(next, next + 1);
     }
-    PlayerConnection& connection = *remaining_connections_.back();
+    PlayerConnection& connection = *remaining_connections_.back().connection;
     PlayerSession* session = connection.find_session();
     if (session == nullptr) continue;
     session->publish_round(round_, scratch_, start_time_);
@@ -127,12 +129,15 @@ void RoundPublisher::prepare_round(std::optional<Round> round, Instant now) {
   if (!round_ || round_->type == Round::Type::complete)
     connections_.admit_joined_sessions(max_first_frames_per_round);
   context_.feeds.world.begin_round();
-  connections_.visit_connections(ConnectionState::established, [&](PlayerConnection& connection) {
+  connections_.visit_views([&](PlayerConnection& connection, std::size_t view_size) {
     PlayerSession& session = *connection.find_session();
     if (round_ && !session.needs_round(*round_)) return;
     session.prepare_round();
-    remaining_connections_.push_back(&connection);
+    const bool is_cheap = !round_ || !session.are_tile_updates_due(*round_);
+    remaining_connections_.push_back(
+        {&connection, view_size * (is_cheap ? tile_update_cost_factor : 1)});
   });
+  std::ranges::stable_sort(remaining_connections_, std::greater(), &RemainingConnection::priority);
   std::ranges::reverse(remaining_connections_);
   scratch_.workspace.begin_round(round_);
 }

@@ -38,6 +38,11 @@ class RoundPublisher {
     int slot_count = 0;
   };
 
+  struct RemainingConnection {
+    PlayerConnection* connection = nullptr;
+    std::size_t priority = 0;  // Proportional to the objects of its view per cost of its frame.
+  };
+
   [[nodiscard]] bool is_early_round() const { return round_ && round_->type == Round::Type::early; }
   [[nodiscard]] Instant get_notice_time() const;
   [[nodiscard]] Instant get_join_round_time() const;
@@ -53,7 +58,7 @@ class RoundPublisher {
   Instant start_time_;
   Duration start_cpu_time_{};
   RoundTotals totals_;
-  std::vector<PlayerConnection*> remaining_connections_;  // The last one is next.
+  std::vector<RemainingConnection> remaining_connections_;  // The last one is next.
   Instant join_round_time_;
   bool has_finished_round_ = false;
   StageTimers stage_timers_;
