@@ -25,6 +25,8 @@ constexpr std::size_t max_due_slot_count = 4;
 constexpr Duration lagging_round_interval = 150ms;
 // A fraction of a slot. With longer rounds, a lag is taken for the gateway's own.
 constexpr double max_round_share = 0.3;
+// The share of a slot after which further late steps coalesce.
+constexpr double max_late_round_share = 0.3;
 // A partition that is further behind has failed, and no round waits for it.
 constexpr std::uint64_t max_expected_lag_slot_count = 2;
 
@@ -52,6 +54,8 @@ bool RoundScheduler::is_round_due_before(ShardId shard, const proto::BatchHeader
   if (partition->second.unsent_slot.value_or(slot) >= slot || now < get_earliest_round_time()) {
     return false;
   }
+  // A successor catches up on several steps, whose rounds would delay the next slot's.
+  if (late_round_duration_ > max_late_round_share * slot_duration_) return false;
   // After an outage each partition has several steps. Its sign is a new slot right after the
   // previous slot's round. One round per slot must then suffice, unless rounds are short.
   const bool is_after_outage =
@@ -102,6 +106,8 @@ Round RoundScheduler::start_round(Instant now) {
   round.has_only_awaited_steps =
       !std::exchange(early_, {}).has_other_batch && round.due_slots.size() == 1;
   round_time_ = now;
+  is_late_round_ = round.new_slot_count == 0 && !unsent_slots_.empty();
+  if (round.new_slot_count > 0) late_round_duration_ = {};
   if (round.is_full || round.new_slot_count > 0) main_round_time_ = now;
   step_deadline_ = follow_up_deadline_ = Instant::max();
   quorum_time_.reset();
@@ -121,6 +127,7 @@ Round RoundScheduler::start_round(Instant now) {
 
 void RoundScheduler::finish_round(Instant now) {
   if (round_time_ == main_round_time_) main_round_duration_ = now - round_time_;
+  if (is_late_round_) late_round_duration_ += now - round_time_;
 }
 
 Instant RoundScheduler::get_early_deadline() const {

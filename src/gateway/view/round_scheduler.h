@@ -95,6 +95,9 @@ class RoundScheduler {
   // The time of the latest round that was full or had a new slot.
   Instant main_round_time_;
   Duration main_round_duration_{};
+  // The sum over the rounds for late steps since the latest new slot.
+  Duration late_round_duration_{};
+  bool is_late_round_ = false;  // Describes the latest round.
   EarlyRounds early_;
   bool is_saturated_ = false;
   bool has_dilated_partition_ = false;  // At the latest round.

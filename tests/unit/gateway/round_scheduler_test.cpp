@@ -125,6 +125,41 @@ TEST_F(RoundSchedulerTest, CatchUpStepsShareAFollowUpRound) {
   EXPECT_THAT(scheduler_.start_round(start - 37'500us).due_slots, ElementsAre(Slot{100}));
 }
 
+TEST_F(RoundSchedulerTest, CatchUpStepsGetRoundsForAPartOfEachSlot) {
+  Instant now = start;
+  // Returns the rounds of `round_duration` that 8 catch-up steps cause after the round of `slot`.
+  const auto count_rounds = [&](std::uint64_t slot, Duration round_duration) {
+    const auto run_round = [&] {
+      std::ignore = scheduler_.start_round(now);
+      scheduler_.finish_round(now += round_duration);
+    };
+    scheduler_.record_update(shard, make_step(1, slot), now);
+    run_round();
+    int round_count = 0;
+    for (std::uint64_t late_slot = slot - 8; late_slot < slot; ++late_slot) {
+      proto::FeedUpdate step = make_step(2, late_slot);
+      step.mutable_batch()->set_type(proto::BATCH_CATCH_UP);
+      if (scheduler_.is_round_due_before(shard, step.batch(), now)) {
+        run_round();
+        ++round_count;
+      }
+      scheduler_.record_update(shard, step, now);
+    }
+    return round_count;
+  };
+  EXPECT_EQ(count_rounds(101, 8ms), 2);
+  EXPECT_EQ(count_rounds(102, 1ms), 7);
+}
+
+TEST_F(RoundSchedulerTest, EarlyRoundWaitsForAPauseBetweenSteps) {
+  proto::FeedUpdate update = make_step(1, 101);
+  for (const std::uint32_t id : {1, 2, 3}) update.mutable_map()->add_partitions()->set_id(id);
+  scheduler_.record_update(shard, update, start);
+  EXPECT_EQ(scheduler_.get_early_deadline(), start + 2ms);
+  scheduler_.record_update(shard, make_step(2, 101), start + 1ms);
+  EXPECT_EQ(scheduler_.get_early_deadline(), start + 3ms);
+}
+
 TEST_F(RoundSchedulerTest, OverdueActionStartsARoundUnlessTheNextStepIsNear) {
   proto::FeedUpdate actions = make_step(1, 100);
   actions.mutable_batch()->set_type(proto::BATCH_ACTIONS);
