@@ -123,6 +123,8 @@ The [manual](../docs) describes the present.
 - [Storing and distributing levels](level-storage.md)
 - [The geometry library](level-geometry-library.md)
 - [Movement on a level](level-movement.md)
+- [Wandering NPCs on a level](wandering-on-levels.md)
+- [Checking levels and combat](checking-levels.md)
 - [Rewinding the target of an attack](rewound-attacks.md)
 - [`apply` has a completion point](edit-completion.md)
 - [Saved fields across edits](field-history.md)
