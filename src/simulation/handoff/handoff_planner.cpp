@@ -180,8 +180,11 @@ std::optional<PlannedHandoff> HandoffPlanner::take_due_order() {
     const bool is_loan = order.borrower() != 0;
     const bool is_overdue = context_.environment.get_time() >= deadline;
     // The order of a locked group waits, so that the oldest request gets the next loan.
-    const bool is_deferred = is_loan ? writer_.is_locked(*root)
-                                     : !is_overdue && inputs_.has_older_request(members, order);
+    // A borrower would run the queued migrations within the budget of its one handler.
+    const bool is_deferred =
+        is_loan
+            ? writer_.is_locked(*root) || scripts_.get_field_updater().has_queued_migration(members)
+            : !is_overdue && inputs_.has_older_request(members, order);
     if (!can_obey(order, *root, members) || (is_deferred && is_overdue)) {
       entry = orders_.erase(entry);  // Its requester asks again.
       continue;

@@ -21,6 +21,7 @@ class ScriptSystem {
   ScriptSystem& operator=(const ScriptSystem&) = delete;
 
   [[nodiscard]] FieldUpdater& get_field_updater() { return fields_; }
+  [[nodiscard]] const FieldUpdater& get_field_updater() const { return fields_; }
   [[nodiscard]] JobRunner& get_jobs() { return jobs_; }
   [[nodiscard]] const JobRunner& get_jobs() const { return jobs_; }
   [[nodiscard]] ScriptActionRunner& get_actions() { return actions_; }

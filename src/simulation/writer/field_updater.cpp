@@ -41,6 +41,20 @@ std::optional<std::uint64_t> FieldUpdater::find_final_count(const std::set<Objec
   return std::nullopt;
 }
 
+bool FieldUpdater::has_queued_migration(std::span<const ObjectId> root_ids) const {
+  if (!has_queued_objects()) return false;
+  const ObjectStore& store = writer_.get_store();
+  std::set<ObjectId> outdated_ids;
+  const auto add_if_outdated = [&](ObjectId id) {
+    if (game::needs_migration(context_.content, store.get(id))) outdated_ids.insert(id);
+  };
+  for (const ObjectId root : root_ids) {
+    add_if_outdated(root);
+    std::ranges::for_each(store.collect_contents(root), add_if_outdated);
+  }
+  return find_final_count(outdated_ids).has_value();
+}
+
 void FieldUpdater::update_queued_objects(Instant deadline) {
   for (int count = 0; count < max_slice_object_count && !queued_ids_.empty(); ++count) {
     if (update_object(queued_ids_.front(), /*may_migrate=*/true)) {

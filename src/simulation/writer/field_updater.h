@@ -26,6 +26,8 @@ class FieldUpdater {
   [[nodiscard]] std::uint64_t get_dequeued_count() const { return dequeued_count_; }
   // Returns the count at which all of `ids` have left the queue, if any of them is in it.
   [[nodiscard]] std::optional<std::uint64_t> find_final_count(const std::set<ObjectId>& ids) const;
+  // Returns whether a migration of one of `root_ids` or of their contents is in the queue.
+  [[nodiscard]] bool has_queued_migration(std::span<const ObjectId> root_ids) const;
   // Updates at least one queued object, if any, and stops at `deadline`.
   void update_queued_objects(Instant deadline);
 
