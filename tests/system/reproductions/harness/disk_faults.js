@@ -1,4 +1,4 @@
-// Stalls the fsync and fdatasync calls of one process, as a hung disk or network mount does.
+// Stalls the syncs or the reads of one process, as a hung disk or network mount does.
 import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 
@@ -9,7 +9,7 @@ const LIBRARY_SOURCE = `
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
-static int sync_file(long call_number, int descriptor) {
+static void stall_call(int descriptor) {
   char link_path[64], path[4096] = {0};
   sprintf(link_path, "/proc/self/fd/%d", descriptor);
   if (readlink(link_path, path, sizeof path - 1) > 0 && strstr(path, getenv("STALLED_DIRECTORY"))) {
@@ -18,16 +18,21 @@ static int sync_file(long call_number, int descriptor) {
       usleep(50000);
     }
   }
-  return syscall(call_number, descriptor);
-}
-int fsync(int descriptor) { return sync_file(SYS_fsync, descriptor); }
-int fdatasync(int descriptor) { return sync_file(SYS_fdatasync, descriptor); }`;
+}`;
+const SYNC_FUNCTIONS = `
+int fsync(int descriptor) { stall_call(descriptor); return syscall(SYS_fsync, descriptor); }
+int fdatasync(int descriptor) { stall_call(descriptor); return syscall(SYS_fdatasync, descriptor); }`;
+const READ_FUNCTIONS = `
+ssize_t pread64(int descriptor, void* buffer, size_t byte_count, off_t offset) {
+  stall_call(descriptor);
+  return syscall(SYS_pread64, descriptor, buffer, byte_count, offset);
+}`;
 
 // Call it before the processes `names` start. Only files under `subdirectory` of the cluster can stall,
 // for up to `maxStallMs` per call.
-export function prepareSyncStalls(cluster, names, subdirectory, maxStallMs = 3_600_000) {
-  const library = `${cluster.directory}/sync_stall.so`;
-  execFileSync("cc", ["-shared", "-fPIC", "-xc", "-", "-o", library], { input: LIBRARY_SOURCE });
+function prepareStalls(functionSource, cluster, names, subdirectory, maxStallMs = 3_600_000) {
+  const library = `${cluster.directory}/stall.so`;
+  execFileSync("cc", ["-shared", "-fPIC", "-xc", "-", "-o", library], { input: LIBRARY_SOURCE + functionSource });
   for (const name of names) {
     const prefix = `${cluster.directory}/${name}`;
     cluster.environments.set(name, {
@@ -37,5 +42,7 @@ export function prepareSyncStalls(cluster, names, subdirectory, maxStallMs = 3_6
   }
 }
 
-export const stallSyncs = (cluster, name) => cluster.writeFiles({ [`${name}.stall`]: "" });
-export const hasStalledSync = (cluster, name) => fs.existsSync(`${cluster.directory}/${name}.stalled`);
+export const prepareSyncStalls = prepareStalls.bind(null, SYNC_FUNCTIONS);
+export const prepareReadStalls = prepareStalls.bind(null, READ_FUNCTIONS);
+export const startStall = (cluster, name) => cluster.writeFiles({ [`${name}.stall`]: "" });
+export const hasStalledCall = (cluster, name) => fs.existsSync(`${cluster.directory}/${name}.stalled`);

@@ -1,10 +1,10 @@
 // While a sync of console.sqlite hangs, a POST gets no answer. --control omits the stall.
-import { prepareSyncStalls, stallSyncs } from "../../harness/disk_faults.js";
+import { prepareSyncStalls, startStall } from "../../harness/disk_faults.js";
 import { Cluster, IS_CONTROL, expectEqual, pollCondition } from "../../harness/index.js";
 
 const cluster = await Cluster.start({ hasConsole: true, configureProcesses: (cluster) => prepareSyncStalls(cluster, ["console"], "console") });
 await cluster.connectClient("ada");
-if (!IS_CONTROL) stallSyncs(cluster, "console");
+if (!IS_CONTROL) startStall(cluster, "console");
 let status;
 cluster.callApi("mint", { account: "ada", amount: 100, reason: "Order 1" }).then((response) => (status = response.status), console.log);
 expectEqual("whether the request has an answer within 25 s", await pollCondition(() => status > 0, 25_000), true);

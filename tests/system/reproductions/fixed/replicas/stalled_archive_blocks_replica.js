@@ -3,7 +3,7 @@
 // With --slow-shutdown each sync takes 7 s, and the follower blames a hung disk at SIGTERM. --control omits the stall.
 // Variants: --snapshot --shutdown --slow-shutdown
 import fs from "node:fs";
-import { hasStalledSync, prepareSyncStalls, stallSyncs } from "../../harness/disk_faults.js";
+import { hasStalledCall, prepareSyncStalls, startStall } from "../../harness/disk_faults.js";
 import { Cluster, IS_CONTROL, expectEqual, hasOption, makeBorderTraffic, pollCondition, runCommand, waitUntil } from "../../harness/index.js";
 
 const cluster = await Cluster.start({
@@ -28,8 +28,8 @@ const leaderName = await cluster.findLeaderName();
 const followerName = names.find((name) => name !== leaderName);
 const stalledName = hasOption("--snapshot") ? leaderName : followerName;
 if (!IS_CONTROL) {
-  stallSyncs(cluster, stalledName);
-  await waitUntil("a sync has stalled", () => hasStalledSync(cluster, stalledName));
+  startStall(cluster, stalledName);
+  await waitUntil("a sync has stalled", () => hasStalledCall(cluster, stalledName));
 }
 if (hasOption("--snapshot")) {
   await cluster.stopProcesses(followerName);

@@ -1,7 +1,7 @@
 // A follower whose disk has hung for 30 s still counts in log_tolerated_failures, and its /readyz is 200. With --majority
 // both followers hang, so the shard saves nothing, and the metrics stay the same. --control pauses one follower instead.
 // Variants: --majority
-import { hasStalledSync, prepareSyncStalls, stallSyncs } from "../../harness/disk_faults.js";
+import { hasStalledCall, prepareSyncStalls, startStall } from "../../harness/disk_faults.js";
 import { Cluster, IS_CONTROL, allocateAddress, expectEqual, hasOption, makeBorderTraffic, pollCondition, waitUntil } from "../../harness/index.js";
 
 const metricsAddresses = new Map();
@@ -22,8 +22,8 @@ if (IS_CONTROL) {
   cluster.sendSignal(followerNames[0], "SIGSTOP");
 } else {
   for (const name of followerNames.slice(0, hasOption("--majority") ? 2 : 1)) {
-    stallSyncs(cluster, name);
-    await waitUntil("a sync has stalled", () => hasStalledSync(cluster, name));
+    startStall(cluster, name);
+    await waitUntil("a sync has stalled", () => hasStalledCall(cluster, name));
   }
 }
 async function hasAlertCondition() {
