@@ -118,7 +118,9 @@ void ConnectionTable::sort_established_sessions() {
   StateList& list = lists_[to_number(ConnectionState::established)];
   for (Entry& entry : list.entries) {
     const PlayerSession* session = entry.record ? entry.record->connection.find_session() : nullptr;
-    if (session != nullptr) entry.view_size = session->count_visible_objects();
+    if (session == nullptr) continue;
+    entry.view_size = session->count_visible_objects();
+    entry.character = session->get_character();
   }
   std::ranges::stable_sort(list.entries, std::greater(), &Entry::view_size);
   compact_list(list);

@@ -70,13 +70,17 @@ class ConnectionTable {
   }
 
   // Calls `visit(connection, view_size)` for the open established connections, with the sizes of
-  // the latest sort_established_sessions.
+  // the latest sort_established_sessions. With `characters`, which is ascending, it may skip the
+  // sessions of other characters.
   template <typename Visitor>
-  void visit_views(Visitor visit) {
-    visit_records(ConnectionState::established, [&](Record& record) {
-      if (!record.connection.get_channel().is_closed())
-        visit(record.connection, get_entry(record).view_size);
-    });
+  void visit_views(const std::vector<ObjectId>* characters, Visitor visit) {
+    for (const Entry& entry : lists_[to_number(ConnectionState::established)].entries) {
+      const bool is_skipped = characters != nullptr && entry.character != ObjectId{} &&
+                              !std::ranges::binary_search(*characters, entry.character);
+      if (!is_skipped && entry.record != nullptr &&
+          !entry.record->connection.get_channel().is_closed())
+        visit(entry.record->connection, entry.view_size);
+    }
   }
 
   static constexpr std::array session_states{ConnectionState::established, ConnectionState::joined,
@@ -96,7 +100,9 @@ class ConnectionTable {
     Record* record = nullptr;  // Null after the connection has left the state.
     // At most PlayerConnection::get_check_time, so that a scan touches no other connection.
     Instant check_time = Instant::min();
-    std::size_t view_size = 0;  // At the latest sort_established_sessions.
+    // Both are 0 until sort_established_sessions.
+    std::size_t view_size = 0;
+    ObjectId character{};
   };
   struct StateList {
     std::vector<Entry> entries;

@@ -129,7 +129,10 @@ void RoundPublisher::prepare_round(std::optional<Round> round, Instant now) {
   if (!round_ || round_->type == Round::Type::complete)
     connections_.admit_joined_sessions(max_first_frames_per_round);
   context_.feeds.world.begin_round();
-  connections_.visit_views([&](PlayerConnection& connection, std::size_t view_size) {
+  const bool is_for_parties =
+      round_ && round_->type == Round::Type::notice && round_->observed_poses.empty();
+  const std::vector<ObjectId>* characters = is_for_parties ? &round_->party_ids : nullptr;
+  connections_.visit_views(characters, [&](PlayerConnection& connection, std::size_t view_size) {
     PlayerSession& session = *connection.find_session();
     if (round_ && !session.needs_round(*round_)) return;
     session.prepare_round();
