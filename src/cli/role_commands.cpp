@@ -161,10 +161,11 @@ void run_gateway(const GatewayArguments& arguments) {
   const auto [replica_addresses, credentials] = load_access(arguments.access, Role::gateway);
   const auto level_catalog = std::make_shared<LevelCatalog>();
   net::DownloadServer download_server(level_catalog, arguments.download_limits);
+  const std::size_t writer_count = std::min(arguments.thread_count / 2, max_player_writer_count);
   run_process<Gateway>(
       Role::gateway, arguments.access, {},
       {.handshake_thread_count = std::min(arguments.thread_count, get_default_thread_count()),
-       .player_writer_count = std::min(arguments.thread_count / 2, max_player_writer_count),
+       .player_writer_count = writer_count,
        .player_read_interval = gateway_read_interval},
       {.credentials = credentials,
        .listen_address = net::format_address(address),
@@ -180,6 +181,7 @@ void run_gateway(const GatewayArguments& arguments) {
           .name = net::is_wildcard(address) ? make_process_name() : net::format_address(address),
           .level_catalog = level_catalog,
           .max_thread_count = arguments.thread_count,
+          .cpus_per_thread = 1 + writer_count,
           .sessions_per_thread = arguments.sessions_per_thread});
 }
 

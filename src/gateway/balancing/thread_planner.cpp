@@ -15,6 +15,8 @@ constexpr Duration planned_share_retention = 60s;
 
 // A thread that waits for a CPU has a low share, so an oversubscribed machine gets no more threads.
 constexpr double growth_cpu_share = 0.7;
+// The share for a thread that would compete with the writers of the others, and shorten no round.
+constexpr double contended_growth_cpu_share = 0.85;
 constexpr Duration growth_delay = 3s;  // Outlasts a burst of logins.
 // Below this share of sessions_per_thread, the mirror is the cost, which each thread would repeat.
 constexpr double min_occupancy = 0.125;
@@ -82,8 +84,12 @@ void ThreadCountPlanner::record_load(std::size_t session_count, const ThreadLoad
   const double demand =
       static_cast<double>(session_count) / static_cast<double>(sessions_per_thread_);
   const auto count = static_cast<double>(thread_count_);
-  const bool is_busy = load.cpu_share > growth_cpu_share && demand >= min_occupancy * (count + 1);
-  const bool has_long_rounds = load.round_duration > min_round_gain * (count + 1) &&
+  const bool has_free_cpus = (thread_count_ + 1) * cpus_per_thread_ <= max_thread_count_;
+  const bool is_busy =
+      load.cpu_share > (has_free_cpus ? growth_cpu_share : contended_growth_cpu_share) &&
+      demand >= min_occupancy * (count + 1);
+  const bool has_long_rounds = has_free_cpus &&
+                               load.round_duration > min_round_gain * (count + 1) &&
                                load.round_cpu_share >= min_round_cpu_share &&
                                demand >= min_occupancy_for_latency * (count + 1);
   const bool can_lengthen_rounds =

@@ -35,8 +35,12 @@ struct ThreadLoad {
 // Each thread has its own mirror and links, so the count is the lowest that the load allows.
 class ThreadCountPlanner {
  public:
-  ThreadCountPlanner(std::size_t max_thread_count, std::size_t sessions_per_thread)
-      : max_thread_count_(max_thread_count), sessions_per_thread_(sessions_per_thread) {}
+  // The parameters are those of GatewayOptions.
+  ThreadCountPlanner(std::size_t max_thread_count, std::size_t sessions_per_thread,
+                     std::size_t cpus_per_thread = 1)
+      : max_thread_count_(max_thread_count),
+        sessions_per_thread_(sessions_per_thread),
+        cpus_per_thread_(cpus_per_thread) {}
 
   // Call it a few times per second.
   void record_load(std::size_t session_count, const ThreadLoad& load, Instant now);
@@ -45,6 +49,7 @@ class ThreadCountPlanner {
  private:
   std::size_t max_thread_count_;
   std::size_t sessions_per_thread_;
+  std::size_t cpus_per_thread_;
   std::size_t thread_count_ = 1;
   // When the count changes by one, if the load stays as it is.
   Instant growth_time_ = Instant::max();

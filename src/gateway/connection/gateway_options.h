@@ -39,6 +39,8 @@ struct GatewayOptions {
   std::shared_ptr<LevelCatalog> level_catalog = std::make_shared<LevelCatalog>();
   // Threads that serve clients, the main one included. Above 1, the Environment is a StageHost.
   std::size_t max_thread_count = 1;
+  // The CPUs that one of those threads occupies during a round, with the writers of its frames.
+  std::size_t cpus_per_thread = 1;
   // Above this mean, another thread starts. It limits the duration of a round.
   std::size_t sessions_per_thread = 1'100;
 };

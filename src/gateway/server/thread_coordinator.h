@@ -49,7 +49,8 @@ class ThreadCoordinator {
   const GatewayOptions options_;
   SharedLimits shared_limits_;
   Mailbox<ThreadReport> reports_{max_mailbox_byte_count};
-  ThreadCountPlanner planner_{options_.max_thread_count, options_.sessions_per_thread};
+  ThreadCountPlanner planner_{options_.max_thread_count, options_.sessions_per_thread,
+                              options_.cpus_per_thread};
   ThreadAreas areas_;
   std::vector<Thread> threads_;  // Last, because their stages use the other members.
 };
