@@ -11,7 +11,9 @@ namespace {
 
 // The destinations of a gateway's clients turn slow within this time if they lack room.
 constexpr Duration slowness_retention = 5s;
-constexpr Duration contention_retention = 60s;
+// A contention is retained for as long as it has recurred, so that of a mass login ends soon.
+constexpr Duration min_contention_retention = 10s;
+constexpr Duration max_contention_retention = 60s;
 // A large city has independent faults at the same time.
 constexpr std::size_t gateways_per_independent_fault = 32;
 // A gateway that its clients have left affects no other.
@@ -48,7 +50,7 @@ proto::MoveLimits MovePacer::plan_limits(const std::vector<GatewayLoad>& gateway
   }
   std::erase_if(slow_times_,
                 [&](const auto& entry) { return now - entry.second > slowness_retention; });
-  if (slow_times_.size() > 1 + gateways.size() / gateways_per_independent_fault)
+  if (slow_count > 0 && slow_times_.size() > 1 + gateways.size() / gateways_per_independent_fault)
     record_contention(now);
 
   double arrival_group_count =
@@ -66,7 +68,9 @@ proto::MoveLimits MovePacer::plan_limits(const std::vector<GatewayLoad>& gateway
 }
 
 void MovePacer::record_contention(Instant now) {
-  contention_end_time_ = now + contention_retention;
+  if (now > contention_end_time_ + max_contention_retention) contention_start_time_ = now;
+  contention_end_time_ = now + std::clamp(now - contention_start_time_, min_contention_retention,
+                                          max_contention_retention);
 }
 
 }  // namespace nimbara::coordinator

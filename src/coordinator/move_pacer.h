@@ -29,7 +29,8 @@ class MovePacer {
 
  private:
   std::map<std::string, Instant> slow_times_;  // When each recently slow gateway last was so.
-  Instant contention_end_time_;
+  Instant contention_start_time_;
+  Instant contention_end_time_ = Instant::min();
 };
 
 }  // namespace nimbara::coordinator

@@ -3,7 +3,10 @@
 namespace nimbara {
 namespace {
 
-TEST(MassLoginTest, PlayersOfAColdStartLogInAtTheirFinalGateways) {
+// The parameter is the number of seconds from the city's start to the logins.
+using MassLoginTest = testing::TestWithParam<int>;
+
+TEST_P(MassLoginTest, PlayersOfAColdStartLogInAtTheirFinalGateways) {
   WorldBuilder builder(/*side_m=*/3'000);
   std::vector<ObjectId> characters;
   for (int x_m = 128; x_m < 2'800; x_m += 256) {
@@ -13,7 +16,7 @@ TEST(MassLoginTest, PlayersOfAColdStartLogInAtTheirFinalGateways) {
   ScriptedCity city(
       /*seed=*/1, builder.get_world(), {},
       CityOptions{.node_count = 1, .gateway_count = 3, .are_gateways_advertised = true});
-  city.cluster.run_for(3s);
+  city.cluster.run_for(GetParam() * 1s);
 
   for (const ObjectId character : characters) city.add_player(character);
   city.cluster.run_for(12s);
@@ -30,6 +33,8 @@ TEST(MassLoginTest, PlayersOfAColdStartLogInAtTheirFinalGateways) {
   EXPECT_EQ(switch_count, 0);
   for (const auto& [address, count] : session_counts) EXPECT_NEAR(count, 40, 2) << address;
 }
+
+INSTANTIATE_TEST_SUITE_P(Delays, MassLoginTest, testing::Values(0, 3));
 
 }  // namespace
 }  // namespace nimbara

@@ -13,6 +13,9 @@ namespace {
 constexpr Duration logout_result_timeout = 4s;
 // After it, a login no longer waits for the inventory of a lent character.
 constexpr Duration lent_inventory_timeout = 2s;
+// A new leader sends its first directory within 2 s. A few logins cost less than that wait.
+constexpr Duration directory_timeout = 2500ms;
+constexpr std::size_t max_undirected_session_count = 32;
 // A character keeps its area key until it has moved this far along an axis, so that a crowd on the
 // border of two tiles causes no migrations.
 constexpr std::int64_t area_hysteresis = std::int64_t{128} * quanta_per_meter;
@@ -182,6 +185,16 @@ void PlayerSession::report_load(LoadReport& report) const {
   if (advice_.location) report.add_session(*advice_.location, frames_.count_visible_objects());
 }
 
+// After a restart of the city, logins arrive before the leader has divided it. Without the wait
+// they would stay on random gateways, each of which would subscribe to the whole city.
+bool PlayerSession::must_await_directory(Instant now) const {
+  return advice_mode_ == AdviceMode::redirect &&
+         context_.load.advisor.get_directory_version() == 0 &&
+         !context_.options.advertised_address.empty() &&
+         context_.load.session_count > max_undirected_session_count &&
+         now < start_time_ + directory_timeout;
+}
+
 // Only before the login's first request, and before any cell is subscribed.
 bool PlayerSession::try_redirect() {
   send_advice();
@@ -200,8 +213,8 @@ void PlayerSession::advance_login(Instant now) {
   if (character == nullptr) return;
   const proto::UserState user = game::get_controller_state(*character->data).user();
   if (game::is_deleted(user)) return admission_.skip_deleted_character(channel_);
-  if (!login_.check_refusal(user) || admission_.is_queued() || try_redirect() ||
-      !is_thread_confirmed_)
+  if (!login_.check_refusal(user) || admission_.is_queued() || must_await_directory(now) ||
+      try_redirect() || !is_thread_confirmed_)
     return;
   frames_.follow_character(*character);
   if (!frames_.has_subscribed() || !frames_.can_send_welcome(*character)) return;

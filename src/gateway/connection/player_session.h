@@ -96,6 +96,7 @@ class PlayerSession {
   }
 
  private:
+  [[nodiscard]] bool must_await_directory(Instant now) const;
   [[nodiscard]] bool try_redirect();
   void start_inspection(const proto::ToGateway::Inspect& request);
   void advance_login(Instant now);

@@ -77,7 +77,10 @@ void GatewayRegistry::handle_report(ConnectionId connection, const std::string& 
 Instant GatewayRegistry::poll(Instant now) {
   slow_gateways_.compare_gateways(now);
   if (gateways_.empty()) return Instant::max();
-  if (now < plan_time_) return std::min(plan_time_, sample_characters(now));
+  const Instant sample_time = sample_characters(now);
+  // Logins wait for the first directory, so it must have the areas.
+  if (entries_.empty() && is_sampling()) plan_time_ = std::max(plan_time_, sample_time);
+  if (now < plan_time_) return std::min(plan_time_, sample_time);
   // The reports may be waiting for a leader that was paused.
   const bool was_paused = now - std::exchange(plan_time_, now + plan_interval) > plan_interval;
   if (was_paused) {
@@ -96,15 +99,20 @@ Instant GatewayRegistry::poll(Instant now) {
 }
 
 // A new leader of a divided city needs no sample, because the reports have the areas.
-Instant GatewayRegistry::sample_characters(Instant now) {
-  if (gateways_.size() < coordinator::min_area_count || characters_.is_complete())
-    return Instant::max();
+bool GatewayRegistry::is_sampling() const {
   const auto has_area = [](const auto& entry) {
     const auto& starts = entry.second.area_starts;
     return !starts.empty() && starts.begin()->second != 0;
   };
+  return gateways_.size() >= coordinator::min_area_count && !characters_.is_complete() &&
+         !std::ranges::all_of(gateways_, has_area);
+}
+
+Instant GatewayRegistry::sample_characters(Instant now) {
+  if (gateways_.size() < coordinator::min_area_count || characters_.is_complete())
+    return Instant::max();
   if (now >= sample_time_) {
-    const bool is_needed = !std::ranges::all_of(gateways_, has_area);
+    const bool is_needed = is_sampling();
     if (is_needed) characters_.advance_sample();
     sample_time_ = now + (is_needed ? sample_interval : plan_interval);
   }

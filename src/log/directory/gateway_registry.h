@@ -46,6 +46,7 @@ class GatewayRegistry {
     double session_count = 0;  // When change_time was last postponed.
   };
 
+  [[nodiscard]] bool is_sampling() const;
   // Returns the time of the next call.
   [[nodiscard]] Instant sample_characters(Instant now);
   void remove_gateway(const std::string& address, Instant now);

@@ -33,7 +33,7 @@ TEST_F(MovePacerTest, LimitsNothingForOneSlowGateway) {
   EXPECT_EQ(limits.arrival_group_count(), 0U);
 }
 
-TEST_F(MovePacerTest, PacesMovesForAMinuteAfterASecondGatewayTurnsSlow) {
+TEST_F(MovePacerTest, PacesMovesForTenSecondsAfterASecondGatewayTurnsSlow) {
   gateways_[3].delay = 200ms;
   run_plans();
   gateways_[3].delay = 20ms;
@@ -41,8 +41,18 @@ TEST_F(MovePacerTest, PacesMovesForAMinuteAfterASecondGatewayTurnsSlow) {
   gateways_[4].delay = 200ms;
   EXPECT_EQ(run_plans().departure_group_count(), 16U);
   gateways_[4].delay = 20ms;
-  EXPECT_EQ(run_plans(59s).arrival_group_count(), 8U);
-  EXPECT_EQ(run_plans(5s).departure_group_count(), 0U);
+  EXPECT_EQ(run_plans(9s).arrival_group_count(), 8U);
+  EXPECT_EQ(run_plans(1s).departure_group_count(), 0U);
+}
+
+TEST_F(MovePacerTest, PacesMovesForAsLongAsTheContentionHasRecurred) {
+  for (int count = 0; count < 2; ++count) {
+    gateways_[3].delay = gateways_[4].delay = 200ms;
+    run_plans();
+    gateways_[3].delay = gateways_[4].delay = 20ms;
+    EXPECT_EQ(run_plans(29s).departure_group_count(), count == 0 ? 0U : 16U);
+  }
+  EXPECT_EQ(run_plans(1s).departure_group_count(), 0U);
 }
 
 TEST_F(MovePacerTest, SlowGatewaysShareOneRateOfDepartures) {
