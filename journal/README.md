@@ -104,6 +104,7 @@ The [manual](../docs) describes the present.
 - [A second connection for lossy players](redundant-connections.md)
 - [When a client switches gateways](gateway-switching.md)
 - [Leaving a slow or silent gateway](slow-gateways.md)
+- [Control loops of gateways and clients](gateway-control-loops.md)
 - [The TypeScript client](typescript-client.md)
 - [The C interface and the installed SDK](c-interface.md)
 - [The play page](play-page.md)

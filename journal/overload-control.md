@@ -37,7 +37,7 @@ are 2.4 to 2.8 s. Steps at half of the measured delay were rejected unmeasured: 
 | A late round does not yield, and clients probe and trust a late standby less | | 10.1 s, or no result with slightly different timeouts |
 
 **Not solved:** the last column. In the first long poll, clients can't tell their gateway from a failed one, and switch. Their
-activations and pings then keep both gateways saturated. The last row's changes were therefore dropped.
+activations and pings then keep both gateways saturated. The last row's changes were therefore dropped. [gateway-control-loops.md](gateway-control-loops.md) has the later solution.
 
 ## Nodes
 
