@@ -28,6 +28,7 @@ class FramePublisher {
   // True from the first frame on.
   [[nodiscard]] bool is_established() const { return is_established_; }
   [[nodiscard]] std::size_t count_visible_objects() const { return view_.count_objects(); }
+  [[nodiscard]] std::size_t count_near_objects() const { return view_.count_near_objects(); }
   [[nodiscard]] PrivateView& get_private_view() { return private_view_; }
 
   void resume_session(const proto::ToGateway::Activate& activation) {

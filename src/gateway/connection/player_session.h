@@ -44,9 +44,7 @@ class PlayerSession {
   [[nodiscard]] ObjectId get_character() const { return lookup_.get_id(); }
   // Returns the shard that gets the session's requests.
   [[nodiscard]] ShardId get_shard() const { return lookup_.get_shard(); }
-  [[nodiscard]] std::size_t count_visible_objects() const {
-    return frames_.count_visible_objects();
-  }
+  [[nodiscard]] std::size_t count_near_objects() const { return frames_.count_near_objects(); }
 
   // Returns the key of protocol/codec/area_keys.h that chooses the session's thread, once the
   // mirror has the character.

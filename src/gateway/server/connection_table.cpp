@@ -119,10 +119,10 @@ void ConnectionTable::sort_established_sessions() {
   for (Entry& entry : list.entries) {
     const PlayerSession* session = entry.record ? entry.record->connection.find_session() : nullptr;
     if (session == nullptr) continue;
-    entry.view_size = session->count_visible_objects();
+    entry.near_object_count = session->count_near_objects();
     entry.character = session->get_character();
   }
-  std::ranges::stable_sort(list.entries, std::greater(), &Entry::view_size);
+  std::ranges::stable_sort(list.entries, std::greater(), &Entry::near_object_count);
   compact_list(list);
 }
 

@@ -43,8 +43,8 @@ class ConnectionTable {
   [[nodiscard]] bool has_unchecked_sessions() const { return check_start_time_.has_value(); }
   // Calls PlayerConnection::check_limits, and removes the closed connections.
   void check_limits(Instant now);
-  // Orders the established connections by descending view size, so that each round begins with the
-  // frames that show the most objects.
+  // Orders the established connections by the number of objects near their characters, so that each
+  // round begins with the frames that show the most interactions.
   void sort_established_sessions();
 
   [[nodiscard]] std::size_t count_connections() const { return records_.size(); }
@@ -69,9 +69,9 @@ class ConnectionTable {
     });
   }
 
-  // Calls `visit(connection, view_size)` for the open established connections, with the sizes of
-  // the latest sort_established_sessions. With `characters`, which is ascending, it may skip the
-  // sessions of other characters.
+  // Calls `visit(connection, near_object_count)` for the open established connections, with the
+  // counts of the latest sort_established_sessions. With `characters`, which is ascending, it may
+  // skip the sessions of other characters.
   template <typename Visitor>
   void visit_views(const std::vector<ObjectId>* characters, Visitor visit) {
     for (const Entry& entry : lists_[to_number(ConnectionState::established)].entries) {
@@ -79,7 +79,7 @@ class ConnectionTable {
                               !std::ranges::binary_search(*characters, entry.character);
       if (!is_skipped && entry.record != nullptr &&
           !entry.record->connection.get_channel().is_closed())
-        visit(entry.record->connection, entry.view_size);
+        visit(entry.record->connection, entry.near_object_count);
     }
   }
 
@@ -101,7 +101,7 @@ class ConnectionTable {
     // At most PlayerConnection::get_check_time, so that a scan touches no other connection.
     Instant check_time = Instant::min();
     // Both are 0 until sort_established_sessions.
-    std::size_t view_size = 0;
+    std::size_t near_object_count = 0;
     ObjectId character{};
   };
   struct StateList {

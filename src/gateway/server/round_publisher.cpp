@@ -132,14 +132,15 @@ void RoundPublisher::prepare_round(std::optional<Round> round, Instant now) {
   const bool is_for_parties =
       round_ && round_->type == Round::Type::notice && round_->observed_poses.empty();
   const std::vector<ObjectId>* characters = is_for_parties ? &round_->party_ids : nullptr;
-  connections_.visit_views(characters, [&](PlayerConnection& connection, std::size_t view_size) {
-    PlayerSession& session = *connection.find_session();
-    if (round_ && !session.needs_round(*round_)) return;
-    session.prepare_round();
-    const bool is_cheap = !round_ || !session.are_tile_updates_due(*round_);
-    remaining_connections_.push_back(
-        {&connection, view_size * (is_cheap ? tile_update_cost_factor : 1)});
-  });
+  connections_.visit_views(
+      characters, [&](PlayerConnection& connection, std::size_t near_object_count) {
+        PlayerSession& session = *connection.find_session();
+        if (round_ && !session.needs_round(*round_)) return;
+        session.prepare_round();
+        const bool is_cheap = !round_ || !session.are_tile_updates_due(*round_);
+        remaining_connections_.push_back(
+            {&connection, near_object_count * (is_cheap ? tile_update_cost_factor : 1)});
+      });
   std::ranges::stable_sort(remaining_connections_, std::greater(), &RemainingConnection::priority);
   std::ranges::reverse(remaining_connections_);
   scratch_.workspace.begin_round(round_);

@@ -40,7 +40,7 @@ class RoundPublisher {
 
   struct RemainingConnection {
     PlayerConnection* connection = nullptr;
-    std::size_t priority = 0;  // Proportional to the objects of its view per cost of its frame.
+    std::size_t priority = 0;  // Proportional to its near objects per cost of its frame.
   };
 
   [[nodiscard]] bool is_early_round() const { return round_ && round_->type == Round::Type::early; }

@@ -129,6 +129,12 @@ std::size_t BaseLayer::count_objects() const {
   return object_count;
 }
 
+std::size_t BaseLayer::count_near_objects() const {
+  std::size_t object_count = 0;
+  for (const NearTile& near : near_tiles_) object_count += near.tile->object_count;
+  return object_count;
+}
+
 bool BaseLayer::has_object(ObjectId id) const {
   bool is_found = false;
   visit_object_ids([&](ObjectId candidate) { is_found |= candidate == id; });

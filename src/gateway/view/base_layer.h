@@ -70,6 +70,8 @@ class BaseLayer {
   }
   // Includes the objects that are in a tile of the view, but beyond its radius.
   [[nodiscard]] std::size_t count_objects() const;
+  // Likewise, in get_near_tiles.
+  [[nodiscard]] std::size_t count_near_objects() const;
   // It searches every member.
   [[nodiscard]] bool has_object(ObjectId id) const;
 

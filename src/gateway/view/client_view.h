@@ -16,6 +16,7 @@ class ClientView {
       : policy_(policy), positions_(positions), base_layer_(world.get_tiles()) {}
 
   [[nodiscard]] std::size_t count_objects() const { return base_layer_.count_objects(); }
+  [[nodiscard]] std::size_t count_near_objects() const { return base_layer_.count_near_objects(); }
   // Returns the radius of the latest near set, in view units.
   [[nodiscard]] float get_near_radius() const {
     return near_radius_ > 0 ? near_radius_ : policy_.near_radius;
