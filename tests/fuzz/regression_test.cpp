@@ -27,7 +27,9 @@ TEST(FuzzRegressionTest, RecoveryReportsAnInconsistentCheckpoint) {
   for (const char* fields :
        {"objects { id: 20 holder: 99 }", "objects { id: 20 holder: 20 }",
         "objects { id: 20 data { links: 99 } }", "definition { tick_hz: 4000000000 }",
-        "last_counter: 4294967295", "sessions { id: 0 }", "world_time_us: 9223372036854775807"}) {
+        "last_counter: 4294967295", "sessions { id: 0 }", "world_time_us: 9223372036854775807",
+        "definition { districts {} districts { shard: 12544 } }",
+        "definition { shard: 2 districts {} districts { shard: 1 } }"}) {
     EXPECT_FALSE(is_checkpoint_accepted(fields)) << fields;
   }
 }

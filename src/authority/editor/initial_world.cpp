@@ -61,6 +61,22 @@ void check_contents_and_groups(const ObjectStore& store, bool is_group_width_lim
   }
 }
 
+// A shard's number is an index into the districts.
+void check_district_numbers(const proto::WorldDefinition& definition) {
+  std::uint32_t district_count = 0;
+  for (const proto::District& district : definition.districts()) {
+    if (district.shard() != district_count) {
+      throw_rejection(proto::VERDICT_INVALID_OPERATION, "district {} has shard {}", district_count,
+                      district.shard());
+    }
+    ++district_count;
+  }
+  if (district_count > 0 && definition.shard() >= district_count) {
+    throw_rejection(proto::VERDICT_INVALID_OPERATION, "shard {} is not below the district count {}",
+                    definition.shard(), district_count);
+  }
+}
+
 }  // namespace
 
 void check_definition(const proto::WorldDefinition& definition) {
@@ -70,6 +86,7 @@ void check_definition(const proto::WorldDefinition& definition) {
                     "tick_hz {} is not in 1 to {}, or new_character has links",
                     definition.tick_hz(), max_tick_hz);
   }
+  check_district_numbers(definition);
   proto::Object character;
   *character.mutable_data() = definition.new_character();
   check_new_object(character);
