@@ -25,6 +25,9 @@ constexpr double min_occupancy = 0.125;
 constexpr Duration min_round_gain = 9ms;
 constexpr double min_round_cpu_share = 0.8;
 constexpr double min_occupancy_for_latency = 0.35;
+// A session moves without a first frame before its login, so a mass login starts threads earlier.
+constexpr std::size_t min_mass_login_count = 32;
+constexpr double mass_login_occupancy = 0.6;
 // The load of the remaining threads after a reduction is at most this.
 constexpr double reduced_cpu_share = 0.5;
 constexpr Duration reduced_round_duration = 12ms;
@@ -103,7 +106,9 @@ void ThreadCountPlanner::record_load(std::size_t session_count, const ThreadLoad
       has_spare_thread ? std::min(reduction_time_, now + reduction_delay) : Instant::max();
 
   std::size_t new_count = thread_count_;
-  if (now >= growth_time_) ++new_count;
+  const bool expects_sessions = has_free_cpus && load.login_count >= min_mass_login_count &&
+                                demand > mass_login_occupancy * count;
+  if (now >= growth_time_ || expects_sessions) ++new_count;
   if (now >= reduction_time_) --new_count;
   const std::size_t min_count = (session_count + sessions_per_thread_ - 1) / sessions_per_thread_;
   new_count = std::min(std::max(new_count, min_count), max_thread_count_);

@@ -28,8 +28,9 @@ class ThreadAreas {
 // The load of the busiest thread in each respect.
 struct ThreadLoad {
   double cpu_share = 0;
-  Duration round_duration{};   // Per slot.
-  double round_cpu_share = 1;  // The lowest one.
+  Duration round_duration{};    // Per slot.
+  double round_cpu_share = 1;   // The lowest one.
+  std::size_t login_count = 0;  // Sessions that wait for their login.
 };
 
 // Each thread has its own mirror and links, so the count is the lowest that the load allows.

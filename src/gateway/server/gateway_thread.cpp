@@ -205,6 +205,11 @@ void GatewayThread::send_reports(Instant now) {
                    !context_.logouts.has_logouts();
   report.thread_load = rounds_.take_load();
   report.thread_load.cpu_share = context_.load.delays.get_cpu_share();
+  for (const ConnectionState state : {ConnectionState::routing, ConnectionState::joining}) {
+    connections_.visit_sessions(state, [&](const PlayerSession& session) {
+      if (!session.get_proof()) ++report.thread_load.login_count;
+    });
+  }
   report.session_count =
       connections_.count_connections() - connections_.count_connections(ConnectionState::inactive);
   report.directory = context_.load.advisor.get_directory();

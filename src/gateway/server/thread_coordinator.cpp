@@ -86,7 +86,8 @@ void ThreadCoordinator::plan_thread_count(Instant now) {
     const ThreadLoad& other = thread.report.thread_load;
     load = {std::max(load.cpu_share, other.cpu_share),
             std::max(load.round_duration, other.round_duration),
-            std::min(load.round_cpu_share, other.round_cpu_share)};
+            std::min(load.round_cpu_share, other.round_cpu_share),
+            std::max(load.login_count, other.login_count)};
   }
   const std::size_t former_count = planner_.get_thread_count();
   planner_.record_load(session_count, load, now);

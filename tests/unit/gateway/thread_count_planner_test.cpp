@@ -25,5 +25,11 @@ TEST(ThreadCountPlannerTest, WithoutSuchCpusOnlyANearlySaturatedThreadStartsAnot
   EXPECT_EQ(plan_thread_count(4, {.cpu_share = 0.9}), 2U);
 }
 
+TEST(ThreadCountPlannerTest, MassLoginStartsAThreadEarlierThanOtherSessions) {
+  EXPECT_EQ(plan_thread_count(32, {.login_count = 100}), 2U);
+  EXPECT_EQ(plan_thread_count(32, {.login_count = 3}), 1U);
+  EXPECT_EQ(plan_thread_count(4, {.login_count = 100}), 1U);
+}
+
 }  // namespace
 }  // namespace nimbara::gateway
