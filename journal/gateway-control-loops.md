@@ -27,7 +27,7 @@ The first model had only CPU steal, on 20 gateways whose threads were 80% busy. 
 [already repels clients](gateway-threads.md). But the logs of the real run showed threads at 40 to 60% of a CPU, which waited only 1 to 11 ms for it,
 and had delays of 60 to 130 ms. The delay was in the machines' network, which their own CPUs serve, so it depends on the load without showing in a thread's CPU time.
 
-With such a queue in each machine, the simulator made 3.8 to 4.6 switches per player in 40 s; the real run had 3.5. **Departures and the thread moves that they cause were over 90%,
+With such a queue in each machine, the simulator made 2.9 to 4.6 switches per player in 40 s; the real run had 3.5. **Departures and the thread moves that they cause were over 90%,
 and returns under 6%.** All clients of a slow gateway left within 650 ms and overloaded its neighbors, whose clients then left too. That explains why postponing the returns did nothing.
 
 ## Options

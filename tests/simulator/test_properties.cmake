@@ -2,3 +2,8 @@
 foreach(shard_count 1 2 4)
   set_tests_properties(Simulator/RandomFaultsTest.ViolateNoPromise/${shard_count} PROPERTIES COST 100)
 endforeach()
+foreach(cpu_percent 50 80)
+  set_tests_properties(
+    CpuPercent/GatewayStealTest.TwentyGatewaysAtEightyPercentLoadDoNotOscillate/${cpu_percent}
+    PROPERTIES COST 50)
+endforeach()

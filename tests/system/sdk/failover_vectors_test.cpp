@@ -9,6 +9,8 @@
 //   `padding_byte_count`) up to `duration_ms`, as "time connection output".
 // - `expected_with_browser_delays`: Replaces `expected` for a client with the TypeScript client's
 //   delays.
+// - `ping_connection`: The other pings on this connection are outputs too, as `ping`.
+// - `expected_causes`: The `detail` of each `switched` event; none by default.
 #include <gmock/gmock.h>
 #include <google/protobuf/util/json_util.h>
 
