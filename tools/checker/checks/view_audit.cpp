@@ -300,11 +300,16 @@ class ViewAuditor {
                                is_late({*object.entry_time, latest->time});
     if (has_flickered || is_late({*object.absence_start_time, time_})) {
       object.is_absence_reported = true;
+      const Instant entry_time = object.receipts.get_next_time();
       context_.findings.add_violation(
-          {Promise::seamless_city}, "object {} {} the view of client {} at {:.3f} s, {:.1f} m away",
+          {Promise::seamless_city},
+          "object {} {} the view of client {} at {:.3f} s, {:.1f} m away; {}",
           timeline_.objects[object.number].id, has_flickered ? "left" : "is missing from",
           observer_.history->character, context_.get_run_time_s(time_),
-          to_meters(std::sqrt(object.tier.squared_distance)));
+          to_meters(std::sqrt(object.tier.squared_distance)),
+          entry_time == Instant::max()
+              ? "it never arrives"
+              : fmt::format("it arrives {:.0f} ms later", to_milliseconds(entry_time - time_)));
     }
   }
 

@@ -29,6 +29,10 @@ class ReceiptCursor {
   [[nodiscard]] const Receipt* find_update(Tick tick) const;
   // Returns the last receipt at or before `time`, or nullptr.
   [[nodiscard]] const Receipt* seek_time(Instant time);
+  // Returns the time of the receipt after that of the last seek_time, or Instant::max().
+  [[nodiscard]] Instant get_next_time() const {
+    return time_index_ < receipts_.size() ? receipts_[time_index_].time : Instant::max();
+  }
   // Returns Instant::max() unless the last receipt is a removal.
   [[nodiscard]] Instant get_final_removal_time() const;
 
