@@ -5,6 +5,13 @@
 #include "protocol/codec/districts.h"
 
 namespace nimbara::shard {
+namespace {
+
+// A healthy gateway has several contacts in this time.
+constexpr Duration max_contact_gap = 1s;
+constexpr Duration backlog_duration = 250ms;
+
+}  // namespace
 
 // A console registers in a full city too, since staff need it to free capacity.
 void AccountRegistry::handle_request(ConnectionId connection, const proto::AccountRequest& request,
@@ -12,6 +19,9 @@ void AccountRegistry::handle_request(ConnectionId connection, const proto::Accou
   if (ShardId{authority_.get_metadata().definition->shard()} != directory_shard) {
     return peers_.refuse(connection, "only shard 0 answers an AccountRequest");
   }
+  // Its client may have left long ago, and used its position in the queue or been erased since.
+  // Otherwise the gateway repeats the request.
+  if (!request.has_listing() && may_be_delayed(connection, now)) return;
   const std::string& account = request.account();
   const std::vector<ObjectId> characters = list_characters(authority_, account);
   const std::uint32_t number = request.has_creation() ? request.creation().number() : 1;
@@ -38,6 +48,18 @@ void AccountRegistry::handle_applied(const proto::ClaimKey& claim, Instant now) 
   if (!entry) return;
   for (const auto& [requester, request] : entry.mapped())
     answer_request(requester.first, request, list_characters(authority_, request.account()), now);
+}
+
+void AccountRegistry::record_contact(ConnectionId connection, Instant now) {
+  Gateway& gateway = gateways_.try_emplace(connection, Gateway{now, now}).first->second;
+  if (now - std::exchange(gateway.contact_time, now) > max_contact_gap)
+    gateway.backlog_end_time = now + backlog_duration;
+}
+
+bool AccountRegistry::may_be_delayed(ConnectionId connection, Instant now) const {
+  const auto entry = gateways_.find(connection);
+  return entry != gateways_.end() && (now - entry->second.contact_time > max_contact_gap ||
+                                      now < entry->second.backlog_end_time);
 }
 
 void AccountRegistry::answer_request(ConnectionId connection, const proto::AccountRequest& request,

@@ -109,6 +109,12 @@ void LeaderService::handle_disconnect(ConnectionId connection) {
   coordinator_.handle_disconnect(sessions_.get_session(connection));
   sessions_.handle_disconnect(connection);
   districts_.handle_disconnect(connection);
+  accounts_.handle_disconnect(connection);
+}
+
+void LeaderService::record_gateway_contact(ConnectionId connection, Duration wait) {
+  lag_monitor_.record_wait(connection, wait);
+  accounts_.record_contact(connection, environment_.get_time());
 }
 
 Instant LeaderService::poll(Instant now) {

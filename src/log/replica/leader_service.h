@@ -57,7 +57,8 @@ class LeaderService {
     return sessions_.get_quarantine();
   }
   [[nodiscard]] const StageTimers& get_stage_timers() const { return stage_timers_; }
-  [[nodiscard]] GatewayLagMonitor& get_lag_monitor() { return lag_monitor_; }
+  // `wait` is as for GatewayLagMonitor::record_wait.
+  void record_gateway_contact(ConnectionId connection, Duration wait);
   [[nodiscard]] const ProfileTable& get_profiles() const { return profiles_; }
 
  private:

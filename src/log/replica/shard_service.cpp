@@ -66,7 +66,7 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
       // A snapshot's delay does not depend on the clock rate.
       const std::uint32_t wait_ms =
           feed_.is_sending_large_snapshot() ? 0 : message.feed_receipt().wait_ms();
-      if (role == Role::gateway) leader_->get_lag_monitor().record_wait(connection, 1ms * wait_ms);
+      if (role == Role::gateway) leader_->record_gateway_contact(connection, 1ms * wait_ms);
     }
     shard::dispatch_request({connection, role, message, bytes}, *this,
                             leader_ ? &*leader_ : nullptr);

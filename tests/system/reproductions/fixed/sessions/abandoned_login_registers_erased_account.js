@@ -1,6 +1,6 @@
-// A login that its client has abandoned at a stalled gateway registers the account when the stall ends, also after
-// that user's erasure. The account's name is then in the city again. --control omits the abandoned login.
-import { Cluster, IS_CONTROL, expectEqual, sleep } from "../harness/index.js";
+// A login that its client has abandoned at a stalled gateway registered the account when the stall ends, also after
+// that user's erasure. The account's name was then in the city again.
+import { Cluster, expectEqual, sleep } from "../../harness/index.js";
 
 let proxies;
 const cluster = await Cluster.start({ gatewayCount: 2, hasConsole: true, async configureProcesses(stoppedCluster) {
@@ -11,11 +11,9 @@ const [healthyGateways, stalledGateways] = cluster.gateways.map((address) => [ad
 await (await cluster.connectClient("bob", { gateways: stalledGateways })).logout(); // The gateway has its link to the leader.
 
 proxies.stallTraffic();
-if (!IS_CONTROL) {
-  const abandonedClient = cluster.startClient("ada", { gateways: stalledGateways });
-  await sleep(500);
-  abandonedClient.abortSession();
-}
+const abandonedClient = cluster.startClient("ada", { gateways: stalledGateways });
+await sleep(500);
+abandonedClient.abortSession();
 await cluster.connectClient("ada", { gateways: healthyGateways });
 await cluster.requireApi("erase", { account: "ada" });
 proxies.resumeTraffic();

@@ -1,7 +1,7 @@
-// A stalled gateway's requests for a login that its client has abandoned arrive when the stall ends. They give
+// A stalled gateway's requests for a login that its client has abandoned arrive when the stall ends. They gave
 // that user's next login the former position in the queue, although the user has used it through another
-// gateway. --control ends the stall before the user's first admission.
-import { Cluster, IS_CONTROL, expectEqual, sleep } from "../harness/index.js";
+// gateway.
+import { Cluster, expectEqual, sleep } from "../../harness/index.js";
 
 let proxies;
 const cluster = await Cluster.start({ gatewayCount: 2, tables: "[players]\nmax_player_count = 1", async configureProcesses(stoppedCluster) {
@@ -17,7 +17,6 @@ const abandonedClient = await enterQueue("ada", stalledGateways);
 proxies.stallTraffic();
 await sleep(1500); // The gateway repeats its request.
 abandonedClient.abortSession();
-if (IS_CONTROL) proxies.resumeTraffic();
 const admittedClient = await enterQueue("ada", healthyGateways);
 await firstHolder.logout();
 await admittedClient.ready;
