@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "objects/data_prefetch.h"
+
 namespace nimbara::shard {
 namespace {
 
@@ -13,6 +15,8 @@ using Update = proto::FeedUpdate;
 // A replay and a reset wait until the queue is below these fractions of its limit.
 constexpr std::size_t replay_queue_divisor = 2;
 constexpr std::size_t reset_queue_divisor = 16;
+constexpr std::size_t prefetch_distance = 8;
+constexpr std::size_t max_field_prefix_byte_count = 4;
 constexpr std::size_t min_receipt_object_count = copy_window_object_count / 4;
 
 }  // namespace
@@ -300,27 +304,44 @@ void Feed::add_objects(Subscriber& subscriber, std::vector<ObjectId> ids, bool a
   std::ranges::sort(ids);
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
   const TopicCopy& copy = subscriber.copies.get_copy();
-  // Objects that fit into this update need no second copy.
-  const bool is_small =
-      ids.size() <= snapshot_chunk_object_count && copy.get_byte_count() <= chunk_byte_count;
-  if (is_small && are_upserts_needed)
-    subscriber.snapshot_byte_count =
-        std::max(subscriber.snapshot_byte_count, copy.get_byte_count());
+  // Objects that may all be queued at once need no second copy.
+  const bool is_small = copy.get_byte_count() <= snapshot_window_byte_count;
   FeedSnapshot snapshot;
-  std::string encoding;
+  std::vector<std::pair<const Object*, Access>> upserts;
   for (const ObjectId id : ids) {
     const Object& object = copy.get_object(id);
     const Access access = get_access(object, subscriber.topics);
     if (access == Access::none) {
       subscriber.update.add_number(Update::kRemovalsFieldNumber, to_number(id));
     } else if (are_upserts_needed && is_small) {
-      encoder_.encode_object(object, access, encoding);
-      subscriber.update.add_bytes(Update::kUpsertsFieldNumber, encoding);
+      upserts.emplace_back(&object, access);
     } else if (are_upserts_needed) {
       snapshot.add_object(object, subscriber.topics);
     }
   }
+  add_upserts(subscriber, upserts);
   add_snapshot(subscriber, std::move(snapshot));
+}
+
+// The pending update takes the first chunk, and partial updates take the others.
+void Feed::add_upserts(Subscriber& subscriber,
+                       std::span<const std::pair<const Object*, Access>> upserts) {
+  std::string encoding;
+  std::size_t total_byte_count = 0;
+  for (std::size_t position = 0; position < upserts.size();) {
+    MessageBuilder partial_update;
+    MessageBuilder& update = position == 0 ? subscriber.update : partial_update;
+    const std::size_t end_byte_count = total_byte_count + chunk_byte_count;
+    for (; position < upserts.size() && total_byte_count < end_byte_count; ++position) {
+      prefetch_data(*upserts[std::min(position + prefetch_distance, upserts.size() - 1)].first);
+      encoder_.encode_object(*upserts[position].first, upserts[position].second, encoding);
+      update.add_bytes(Update::kUpsertsFieldNumber, encoding);
+      total_byte_count += encoding.size() + max_field_prefix_byte_count;
+    }
+    if (!partial_update.is_empty())
+      subscriber.sender.send_message(take_partial_envelope(partial_update));
+  }
+  subscriber.snapshot_byte_count = std::max(subscriber.snapshot_byte_count, total_byte_count);
 }
 
 // A sealed root has only its public sections, whatever the subscriber's holder topics.

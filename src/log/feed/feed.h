@@ -71,6 +71,8 @@ class Feed {
   void end_subscription(Subscriber& subscriber);
   void refuse_subscriber(Subscriber& subscriber, std::string reason);
   void add_objects(Subscriber& subscriber, std::vector<ObjectId> ids, bool are_upserts_needed);
+  void add_upserts(Subscriber& subscriber,
+                   std::span<const std::pair<const Object*, Access>> upserts);
   void add_sealed_roots(Subscriber& subscriber, const TopicSet& topics);
   void add_snapshot(Subscriber& subscriber, FeedSnapshot snapshot);
 

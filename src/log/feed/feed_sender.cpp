@@ -1,11 +1,6 @@
 #include "log/feed/feed_sender.h"
 
 namespace nimbara::shard {
-namespace {
-
-constexpr std::size_t snapshot_window_byte_count = 4 * chunk_byte_count;
-
-}  // namespace
 
 void FeedSender::send_message(std::string message) {
   if (backlog_.empty()) return write_message(std::move(message));

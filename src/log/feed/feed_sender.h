@@ -8,6 +8,9 @@
 
 namespace nimbara::shard {
 
+// A snapshot is encoded only while the connection has fewer unsent bytes.
+inline constexpr std::size_t snapshot_window_byte_count = 4 * chunk_byte_count;
+
 class FeedSender {
  public:
   explicit FeedSender(std::shared_ptr<SharedConnection> channel) : channel_(std::move(channel)) {}

@@ -37,6 +37,10 @@ std::string FeedSnapshot::take_partial_update() {
   ObjectEncoder encoder;
   MessageBuilder update;
   write_upserts(encoder, update);
+  return take_partial_envelope(update);
+}
+
+std::string take_partial_envelope(MessageBuilder& update) {
   proto::FeedUpdate header;
   header.set_is_partial(true);
   return update.take_envelope(proto::FromReplica::kFeedUpdateFieldNumber, header);

@@ -11,6 +11,9 @@ namespace nimbara::shard {
 // Bounds the time for which one chunk delays the other subscribers' updates.
 inline constexpr std::size_t snapshot_chunk_object_count = 1'024;
 
+// Returns the upserts of `update` as a serialized FromReplica with a partial FeedUpdate.
+[[nodiscard]] std::string take_partial_envelope(MessageBuilder& update);
+
 class FeedSnapshot {
  public:
   // `topics` decide what the subscriber sees of each object, which may be nothing. `byte_count` is
@@ -26,7 +29,7 @@ class FeedSnapshot {
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
   // Moves one chunk of upserts to `update`.
   void write_upserts(ObjectEncoder& encoder, MessageBuilder& update);
-  // Returns them as a serialized FromReplica with a partial FeedUpdate.
+  // Returns them as take_partial_envelope does.
   [[nodiscard]] std::string take_partial_update();
 
  private:

@@ -62,10 +62,12 @@ void TopicCopy::append_members(const Topic& topic, std::vector<ObjectId>& ids) {
   NIMBARA_CHECK(topics_.contains(topic), "a snapshot needs a topic that was not copied");
   if (!members_) {
     members_.emplace();
+    for (const Topic& copied_topic : topics_) members_->try_emplace(copied_topic);
     for (const Object& object : objects_) {
       if (object.id == ObjectId{}) continue;
       for (const Topic& own_topic : collect_topics(object.id, get_placement(object))) {
-        if (topics_.contains(own_topic)) (*members_)[own_topic].push_back(object.id);
+        const auto entry = members_->find(own_topic);
+        if (entry != members_->end()) entry->second.push_back(object.id);
       }
     }
   }
