@@ -41,6 +41,7 @@ function parseOptions() {
     "seed",
     "faults",
     "operations",
+    "gateway-options",
     ...hostOptions,
     ...Object.keys(numberDefaults),
   ];
@@ -60,6 +61,7 @@ function parseOptions() {
   const options = {
     host: values.host,
     operationsHost: values.operations,
+    gatewayOptions: values["gateway-options"]?.split(",") ?? [],
     secret,
     directory: path.resolve(positionals[1]),
     executable: path.resolve(values.executable ?? defaultExecutable),
@@ -116,6 +118,7 @@ function listServers(options) {
       `--listen=${address}`,
       ...(shardCount > 1 || gateways.length > 2 ? [`--advertise=${address}`] : []),
       formatShardOption(0),
+      ...options.gatewayOptions,
     ],
     simulation: ({ name, index }) => [
       "simulate",
