@@ -10,7 +10,9 @@ void CopyRequester::request_topics(Purpose purpose, std::span<const Topic> topic
     for (const Topic& topic : contents->topics) std::ignore = copy_.await_topic(topic);
     copy_.add_contents(std::move(*contents));
   }
-  CopyRequest request{.connection = connection_, .is_reset = purpose == Purpose::reset};
+  CopyRequest request{.connection = connection_,
+                      .is_reset = purpose == Purpose::reset,
+                      .is_continuation = has_open_request_ || !copy_.is_empty()};
   for (const Topic& topic : topics) {
     if (copy_.await_topic(topic)) request.topics.push_back(topic);
   }

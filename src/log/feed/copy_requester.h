@@ -1,6 +1,7 @@
 // Obtains from the apply thread the TopicCopy that one subscriber's next snapshot needs.
 #pragma once
 
+#include <algorithm>
 #include <span>
 
 #include "log/feed/topic_copy.h"
@@ -25,6 +26,9 @@ class CopyRequester {
   // Returns whether the copy has every requested topic, and a context, at the present index.
   [[nodiscard]] bool is_complete() const {
     return !copy_.is_awaiting_topics() && copy_.find_context() != nullptr;
+  }
+  [[nodiscard]] bool has_topics(std::span<const Topic> topics) const {
+    return std::ranges::all_of(topics, [&](const Topic& topic) { return copy_.has_topic(topic); });
   }
   // It is empty without a purpose.
   [[nodiscard]] TopicCopy& get_copy() { return copy_; }

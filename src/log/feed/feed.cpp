@@ -21,6 +21,13 @@ constexpr std::size_t min_receipt_object_count = copy_window_object_count / 4;
 
 }  // namespace
 
+// Contents that wait for a queued copy would have to follow the log meanwhile.
+bool Feed::Subscriber::can_use_contents() {
+  if (copies.get_purpose() == Purpose::none) return is_synchronized && waiting_requests.size() == 1;
+  return !copies.get_copy().is_empty() &&
+         (is_synchronized || copies.get_purpose() == Purpose::reset);
+}
+
 Feed::Feed(Environment& environment, FeedLink::Mailboxes& mailboxes, FeedStart start,
            std::size_t max_queue_byte_count)
     : mailboxes_(mailboxes),
@@ -92,8 +99,7 @@ void Feed::handle_event(std::unique_ptr<SubscriptionRequest> request) {
   }
   if (subscribe.is_reset()) {
     reset_contents_ = std::move(request->contents);
-  } else if (request->contents &&
-             (subscriber.is_synchronized || subscriber.copies.get_purpose() == Purpose::reset)) {
+  } else if (request->contents && subscriber.can_use_contents()) {
     subscriber.copies.request_topics(
         subscriber.is_synchronized ? Purpose::topic_change : Purpose::reset, {},
         std::move(request->contents));
@@ -187,6 +193,10 @@ bool Feed::obtain_changed_topics(Subscriber& subscriber) {
   if (!subscriber.is_synchronized || first.is_reset() ||
       (first.added().empty() && first.removed().empty())) {
     return true;
+  }
+  if (subscriber.copies.is_complete() &&
+      !subscriber.copies.has_topics(collect_changed_topics(first))) {
+    subscriber.copies.discard_copy();  // It has served the earlier requests.
   }
   const bool is_new_copy = subscriber.copies.get_purpose() == Purpose::none;
   for (const proto::Subscribe& subscribe : subscriber.waiting_requests) {

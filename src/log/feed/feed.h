@@ -38,6 +38,9 @@ class Feed {
           sender(first_request.channel),
           copies(first_request.connection, mailboxes) {}
 
+    // Returns whether the SubscriptionRequest::contents of the latest request are worth keeping.
+    [[nodiscard]] bool can_use_contents();
+
     ConnectionId connection;
     FeedSender sender;
     CopyRequester copies;

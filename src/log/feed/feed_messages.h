@@ -9,8 +9,8 @@
 
 namespace nimbara::shard {
 
-// The apply thread starts no copy while the feed has not confirmed this many objects. Handling them
-// takes about 10 ms, which is therefore all that snapshots can delay the updates of a step.
+// The apply thread starts no copy while the feed has not confirmed this many objects, which take it
+// about 10 ms. So the updates of a step wait for that long, and for one copy.
 inline constexpr std::size_t copy_window_object_count = 4'096;
 
 // Identifies a state of the shard.
@@ -82,6 +82,7 @@ struct CopyRequest {
   ConnectionId connection{};
   std::vector<Topic> topics;
   bool is_reset = false;
+  bool is_continuation = false;  // The feed may have earlier parts of the same copy.
 };
 struct CopyCancellation {
   ConnectionId connection{};

@@ -47,6 +47,10 @@ void TopicCopier::add_request(const CopyRequest& request) {
     job->topics.insert(job->topics.end(), request.topics.begin(), request.topics.end());
     return;
   }
+  if (request.is_continuation) {
+    jobs_.push_back({request.connection, request.topics, std::nullopt, /*has_started=*/true});
+    return;
+  }
   jobs_.push_back({request.connection, request.topics});
   if (request.is_reset)
     jobs_.back().unadmitted_object_count = count_members(index_, request.topics);
@@ -65,16 +69,18 @@ void TopicCopier::handle_receipt(const CopyReceipt& receipt) {
 }
 
 std::optional<TopicContents> TopicCopier::copy_next_part() {
-  if (is_window_full()) return std::nullopt;
-  const auto entry = std::ranges::find_if(jobs_, [&](const Job& job) {
-    return !job.unadmitted_object_count ||
-           pacer_.admit_reset(job.connection, *job.unadmitted_object_count);
-  });
-  if (entry == jobs_.end()) return std::nullopt;
-  Job job{entry->connection, std::move(entry->topics)};
-  jobs_.erase(entry);
-  TopicContents contents = copy_part(job);
-  if (!job.topics.empty()) jobs_.push_back(std::move(job));
+  auto job = std::ranges::find_if(jobs_, &Job::has_started);
+  if (job == jobs_.end() && !is_window_full()) {
+    job = std::ranges::find_if(jobs_, [&](const Job& candidate) {
+      return !candidate.unadmitted_object_count ||
+             pacer_.admit_reset(candidate.connection, *candidate.unadmitted_object_count);
+    });
+  }
+  if (job == jobs_.end()) return std::nullopt;
+  job->has_started = true;
+  job->unadmitted_object_count.reset();
+  TopicContents contents = copy_part(*job);
+  if (job->topics.empty()) jobs_.erase(job);
   return contents;
 }
 

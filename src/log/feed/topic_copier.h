@@ -1,5 +1,7 @@
 // Copies the members of topics for the feed stage, on the apply thread. A poll copies one part, so
-// a snapshot of any size delays a step by at most that.
+// a snapshot of any size delays a step by at most that. The feed must apply each step to every
+// unfinished copy, so a copy that has started is finished first, and without a pause. Taking turns
+// made each copy slower the more there were (journal/feed-overload.md).
 #pragma once
 
 #include <deque>
@@ -35,6 +37,7 @@ class TopicCopier {
     std::vector<Topic> topics;
     // The size of a reset, until pacer_ admits it.
     std::optional<std::size_t> unadmitted_object_count;
+    bool has_started = false;
   };
 
   [[nodiscard]] bool is_window_full() const {

@@ -43,7 +43,7 @@ void TopicCopy::add_contents(TopicContents contents) {
 void TopicCopy::apply_entry(const FeedEntry& entry, const PoseList& holder_steps) {
   members_.reset();
   context_.reset();
-  if (topics_.empty() && objects_.empty()) return;
+  if (is_empty()) return;
   const Tick tick{entry.header.batch().tick()};
   apply_slices(entry, tick);
   apply_poses(entry.poses, tick);

@@ -20,6 +20,9 @@ class TopicCopy {
   // Call it for each FeedProgress with an entry.
   void apply_entry(const FeedEntry& entry, const PoseList& holder_steps);
 
+  // Unless it is empty, apply_entry takes time for each of its objects that moves.
+  [[nodiscard]] bool is_empty() const { return topics_.empty() && objects_.empty(); }
+  [[nodiscard]] bool has_topic(const Topic& topic) const { return topics_.contains(topic); }
   [[nodiscard]] bool is_awaiting_topics() const { return !awaited_topics_.empty(); }
   // Returns null if an entry has followed the latest context.
   [[nodiscard]] const SnapshotContext* find_context() const {

@@ -316,22 +316,22 @@ TEST_F(FeedTest, LocateReplyDoesNotOvertakePausedUpdates) {
   EXPECT_THAT(take_replies(gateway), ElementsAre(has_fields("locate_reply { object: 1 }")));
 }
 
-// Each of 8 gateways adds a cell of its own, with 1,500 objects, while the feed stage is paused.
+// Each of 8 gateways adds 3 cells of its own, which take two parts, while the feed stage is paused.
 class CopyWindowTest : public FeedTest {
  protected:
   static constexpr int gateway_count = 8;
-  static constexpr int cell_object_count = 1'500;
+  static constexpr int cell_count = 3 * gateway_count;
+  static constexpr int cell_object_count = 1'100;
 
   CopyWindowTest() {
     proto::ShardState state = authority.take_snapshot().to_proto();
-    for (int index = 0; index < gateway_count * cell_object_count; ++index) {
+    for (int index = 0; index < cell_count * cell_object_count; ++index) {
       proto::Object& object = *state.add_objects();
       object.set_id(100 + index);
       object.set_session(3);
       object.set_partition(2);
       object.set_layers(proto::LAYER_FINE);
-      object.mutable_pose()->mutable_position()->set_x((1 + index % gateway_count)
-                                                       << fine_cell_shift);
+      object.mutable_pose()->mutable_position()->set_x((1 + index % cell_count) << fine_cell_shift);
     }
     service.handle_leadership({term = get_successor(term), /*is_leader=*/false});
     poll_service();
@@ -345,10 +345,10 @@ class CopyWindowTest : public FeedTest {
     environment.sent_messages.clear();
     environment.set_stage_paused("feed", true);
     for (int x = 1; const ConnectionId connection : gateways) {
-      send_text(
-          connection,
-          fmt::format("subscribe {{ request: 2 added {{ cell {{ layer: LAYER_FINE x: {} }} }} }}",
-                      x++));
+      std::string request = "subscribe { request: 2";
+      for (int count = 0; count < 3; ++count)
+        request += fmt::format(" added {{ cell {{ layer: LAYER_FINE x: {} }} }}", x++);
+      send_text(connection, request + "}");
     }
   }
 
@@ -366,16 +366,18 @@ class CopyWindowTest : public FeedTest {
 };
 
 TEST_F(CopyWindowTest, StepAndProbeWaitForOneWindowOfCopiesAtMost) {
+  environment.poll_stage("feed");  // It requests the copies.
   commit_move(2, {1, 0, 0});
   send_text(gateway, "subscribe { request: 2 added { holder: 999999 } }");
   environment.poll_stage("feed");
   EXPECT_THAT(take_replies(gateway), testing::Contains(has_fields("feed_update { request: 2 }")));
+  // Two whole copies fill the window. Taking turns would have finished none.
   const int first_count = count_upserts();
-  EXPECT_LT(first_count, copy_window_object_count + copy_part_element_count);
+  EXPECT_EQ(first_count, 2 * 3 * cell_object_count);
 
   environment.set_stage_paused("feed", false);
   poll_service();
-  EXPECT_EQ(first_count + count_upserts(), gateway_count * cell_object_count);
+  EXPECT_EQ(first_count + count_upserts(), cell_count * cell_object_count);
 }
 
 TEST_F(FeedTest, RejectedBatchReachesNoSubscriber) {
