@@ -80,7 +80,8 @@ storm depends on the machines, and **these runs don't measure the gain**. Their 
 ## A lost gateway
 
 Its area fell to the preceding gateway, and the advice sent its clients there. All areas changed 4 s later, and again at its restart. The area now stays vacant for 20 s, in which its clients stay on their standbys.
-A restart of one of 8 gateways with 48 sessions each caused 269 switches before, and causes 95.
+A restart of one of 8 gateways with 48 sessions each caused 269 switches before, and causes 95. Each report names the next gateway of the directory, so a new leader also knows the area of a gateway that
+failed together with the former leader.
 
 ## Every gateway overloaded
 

@@ -37,6 +37,7 @@ void GatewayAdvisor::write_assignment(proto::GatewayReport& report) const {
     report.add_shards(to_number(shard));
     report.add_area_starts(area->start);
   }
+  *report.mutable_next_gateway() = next_gateway_;
   report.set_is_contended(move_limits_.departure_group_count() != 0);
 }
 
@@ -52,7 +53,9 @@ void GatewayAdvisor::install_directory(const std::string& bytes) {
   entries_ = std::move(entries);
   ++directory_version_;
   district_areas_.clear();
+  const proto::GatewayDirectory::Entry* previous_entry = &*directory.gateways().rbegin();
   for (const proto::GatewayDirectory::Entry& entry : directory.gateways()) {
+    if (std::exchange(previous_entry, &entry)->address() == address_) next_gateway_ = entry;
     for (int index = 0; index < std::min(entry.shards_size(), entry.area_starts_size()); ++index) {
       district_areas_[ShardId{entry.shards(index)}].push_back(
           {entry.address(), entry.area_starts(index)});

@@ -60,6 +60,7 @@ class GatewayAdvisor {
   std::string directory_;
   std::string entries_;  // directory_ without its limits.
   proto::MoveLimits move_limits_;
+  proto::GatewayDirectory::Entry next_gateway_;          // As in GatewayReport.
   std::map<ShardId, std::vector<Area>> district_areas_;  // By ascending start.
   std::uint64_t directory_version_ = 0;                  // 0 before the first directory.
 };

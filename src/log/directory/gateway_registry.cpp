@@ -26,6 +26,14 @@ constexpr Duration imbalance_tolerance = report_timeout + 2 * plan_interval;
 // order of the logins.
 constexpr double max_steady_growth = 1.25;
 
+// `message` is a GatewayReport or an entry of a GatewayDirectory.
+AreaStarts read_area_starts(const auto& message) {
+  AreaStarts starts;
+  for (int index = 0; index < std::min(message.shards_size(), message.area_starts_size()); ++index)
+    starts[message.shards(index)] = message.area_starts(index);
+  return starts;
+}
+
 // Returns the sessions in tiles that the area from `start` does not touch. `starts` has those of
 // the district's areas.
 double count_misplaced_sessions(const proto::GatewayReport::Load& load, std::uint64_t start,
@@ -62,12 +70,12 @@ void GatewayRegistry::handle_report(ConnectionId connection, const std::string& 
   if (gateways_.size() == max_gateway_count && !gateways_.contains(report.address())) return;
   const auto [entry, is_new] = gateways_.try_emplace(report.address());
   Gateway& gateway = entry->second;
-  for (int index = 0; is_new && index < std::min(report.shards_size(), report.area_starts_size());
-       ++index) {
-    gateway.area_starts[report.shards(index)] = report.area_starts(index);
-  }
+  if (is_new) gateway.area_starts = read_area_starts(report);
   if (auto vacancy = vacancies_.extract(report.address()))
-    gateway.area_starts = std::move(vacancy.mapped().area_starts);
+    gateway.area_starts.merge(vacancy.mapped().area_starts);
+  const proto::GatewayDirectory::Entry& next = report.next_gateway();
+  if (is_new && entries_.empty() && !next.address().empty() && !gateways_.contains(next.address()))
+    add_vacancy(next.address(), read_area_starts(next), now);
   if (is_new && report.is_contended()) pacer_.record_contention(now);
   if (std::exchange(gateway.connection, connection) != connection) gateway.has_directory = false;
   gateway.report_time = now;
@@ -121,9 +129,12 @@ Instant GatewayRegistry::sample_characters(Instant now) {
 
 void GatewayRegistry::remove_gateway(const std::string& address, Instant now) {
   auto gateway = gateways_.extract(address);
-  if (!gateway) return;
-  std::erase_if(gateway.mapped().area_starts, [](const auto& entry) { return entry.second == 0; });
-  vacancies_[gateway.key()] = {std::move(gateway.mapped().area_starts), now + vacancy_duration};
+  if (gateway) add_vacancy(gateway.key(), std::move(gateway.mapped().area_starts), now);
+}
+
+void GatewayRegistry::add_vacancy(const std::string& address, AreaStarts area_starts, Instant now) {
+  std::erase_if(area_starts, [](const auto& entry) { return entry.second == 0; });
+  vacancies_[address] = {std::move(area_starts), now + vacancy_duration};
 }
 
 // A new gateway of the district needs an area, so it ends the vacancies.
@@ -236,7 +247,7 @@ std::vector<coordinator::GatewayLoad> GatewayRegistry::collect_loads() const {
 }
 
 void GatewayRegistry::send_directory(const proto::MoveLimits& limits) {
-  std::map<std::string, const std::map<std::uint32_t, std::uint64_t>*> area_starts;
+  std::map<std::string, const AreaStarts*> area_starts;
   for (const auto& [address, gateway] : gateways_) area_starts[address] = &gateway.area_starts;
   for (const auto& [address, vacancy] : vacancies_) {
     if (!vacancy.area_starts.empty()) area_starts[address] = &vacancy.area_starts;

@@ -14,6 +14,8 @@ namespace nimbara::shard {
 
 inline constexpr std::size_t max_gateway_count = 4'096;
 
+using AreaStarts = std::map<std::uint32_t, std::uint64_t>;  // By district.
+
 class GatewayRegistry {
  public:
   GatewayRegistry(const Authority& authority, PeerTable& peers, Instant now);
@@ -30,14 +32,14 @@ class GatewayRegistry {
     ConnectionId connection{};
     Instant report_time;
     proto::GatewayReport report;
-    std::map<std::uint32_t, std::uint64_t> area_starts;  // For each of its districts.
+    AreaStarts area_starts;  // For each of its districts.
     bool has_directory = false;
   };
 
   // The areas of a gateway that has left. Its clients stay on their standbys meanwhile, so its
   // restart moves no others.
   struct Vacancy {
-    std::map<std::uint32_t, std::uint64_t> area_starts;
+    AreaStarts area_starts;
     Instant end_time;
   };
 
@@ -50,6 +52,7 @@ class GatewayRegistry {
   // Returns the time of the next call.
   [[nodiscard]] Instant sample_characters(Instant now);
   void remove_gateway(const std::string& address, Instant now);
+  void add_vacancy(const std::string& address, AreaStarts area_starts, Instant now);
   void assign_districts();
   // Returns whether `shard` keeps a vacant area. `starts` has the areas of its present gateways.
   [[nodiscard]] bool hold_vacancies(std::uint32_t shard, const std::vector<std::uint64_t>& starts,
