@@ -12,6 +12,9 @@ constexpr Duration key_request_interval = 100ms;
 constexpr Duration min_page_request_interval = 100ms;
 constexpr Duration max_page_request_interval = 1s;
 constexpr Duration timeout = 20s;
+// An edit's on_create may wait for another one that needs its parties, and only the expiry of its
+// pin ends that. Each expiry doubles the duration, so slow links still let it gather its parties.
+constexpr Duration first_creation_pin_duration = 40ms;
 
 }  // namespace
 
@@ -20,7 +23,9 @@ ScriptJob::ScriptJob(SessionContext& context, PartitionWriter& writer, ObjectId 
     : context_(context),
       writer_(writer),
       start_time_(context.environment.get_time()),
-      pin_{root, to_microseconds(context.clock.get_world_time(start_time_) - priority_advance)} {}
+      pin_{root, to_microseconds(context.clock.get_world_time(start_time_) - priority_advance)} {
+  if (writer.get_creation_gate().is_edit_work(root)) pin_.duration = first_creation_pin_duration;
+}
 
 bool ScriptJob::request_object(ObjectId id) {
   if (const auto entry = reply_statuses_.find(id); entry != reply_statuses_.end()) {
@@ -69,6 +74,8 @@ void ScriptJob::request_stopped_loans(std::set<ObjectId> root_ids) {
 }
 
 void ScriptJob::start_waiting(std::vector<ObjectId> parties) {
+  if (std::exchange(has_lost_parties_, false))
+    pin_.duration = std::min(2 * pin_.duration, PartyPin::max_duration);
   pin_.parties = std::move(parties);
   request_time_ = context_.environment.get_time();
   poll_time_ = request_time_ + poll_interval;
@@ -89,6 +96,8 @@ bool ScriptJob::poll() {
     return false;
   }
   if (is_answered()) return true;
+  has_lost_parties_ |= now >= pin_.expiry_time &&
+                       std::ranges::count(pin_.parties, pin_.root) < std::ssize(pin_.parties);
   if (now >= request_time_) send_request();
   return false;
 }

@@ -90,6 +90,7 @@ class ScriptJob final : public script::Host {
   PartitionWriter& writer_;
   Instant start_time_;
   PartyPin pin_;
+  bool has_lost_parties_ = false;  // The pin has expired during the current wait.
   std::optional<std::uint64_t> random_seed_;
   // The answers for objects that will not arrive: missing ones, and those too large for a loan.
   std::map<ObjectId, proto::TargetReply::Status> reply_statuses_;

@@ -12,8 +12,7 @@
 namespace nimbara::simulation {
 
 struct PartyPin {
-  // From the latest progress, so that a party in an unreachable shard does not block the others.
-  static constexpr Duration duration = 1s;
+  static constexpr Duration max_duration = 1s;
 
   ObjectId root{};            // The waiting root.
   std::int64_t priority = 0;  // As in TargetRequest.
@@ -21,6 +20,8 @@ struct PartyPin {
   Instant expiry_time;
   // The roots of which it can use only a stopped loan. It recalls any other loan of them.
   std::set<ObjectId> stopped_root_ids;
+  // From the latest progress, so that a party in an unreachable shard does not block the others.
+  Duration duration = max_duration;
 
   void record_progress(Instant now) { expiry_time = now + duration; }
   // For the time in which `root` is locked, and can't ask for its parties.

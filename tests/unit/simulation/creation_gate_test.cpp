@@ -85,7 +85,7 @@ TEST_F(CreationGateTest, ActionOnAnotherNodeWaits) {
   get_leader().withholds_target_replies = true;
   ASSERT_EQ(run_action(alice_, make_script_action("create")), proto::RESULT_OK);
   send_input(make_action_input(bob_, 1, make_script_action("increment")));
-  cluster_.run_for(1500ms);  // Longer than PartyPin::duration.
+  cluster_.run_for(1500ms);  // Longer than PartyPin::max_duration.
   get_leader().withholds_target_replies = false;
   EXPECT_EQ(read_count_event(), "count_11");
 }
