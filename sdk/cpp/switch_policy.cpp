@@ -22,6 +22,8 @@ constexpr Duration max_switch_delay = 750ms;
 // is then probably only that too, and an activation would lengthen both backlogs.
 constexpr int backlog_delay_factor = 4;
 constexpr Duration max_backlog_delay = 2s;
+// The active gateway may have failed, so that delay ends this long after its last progress.
+constexpr Duration max_backlog_stall = 4s;
 // A gateway that only waits for the log still sends heartbeats. One that has sent nothing for this
 // long may have failed together with the leader, so the standby's log need not be stable yet.
 constexpr Duration min_failure_silence = 900ms;
@@ -60,12 +62,15 @@ Duration get_standby_delay(const GatewayConnection& standby) {
   return standby.get_max_delay() + standby.get_round_trip();
 }
 
-Duration choose_switch_delay(const GatewayConnection& standby, bool has_active_failed) {
+Duration choose_switch_delay(const GatewayConnection& active, const GatewayConnection& standby,
+                             bool has_active_failed) {
+  const Duration stall = standby.get_receive_time() - active.get_progress_time();
   const Duration backlog = std::min(standby.get_round_trip(), standby.get_max_delay());
   const Duration delay = std::min(min_switch_delay + standby.get_round_trip() +
                                       (has_active_failed ? 0 : 3) * standby.get_max_delay(),
                                   max_switch_delay);
-  return std::max(delay, std::min(backlog_delay_factor * backlog, max_backlog_delay));
+  return std::max(delay, std::min({backlog_delay_factor * backlog, max_backlog_delay,
+                                   max_backlog_stall - stall}));
 }
 
 }  // namespace
@@ -114,7 +119,7 @@ void SwitchPolicy::record_heartbeat(const proto::FromGateway::Heartbeat& heartbe
     standby_.good_time.reset();
   } else if (is_probe_answer && !standby_.good_time) {
     standby_.good_time = now;
-    standby_.switch_delay = choose_switch_delay(standby, has_active_failed);
+    standby_.switch_delay = choose_switch_delay(active, standby, has_active_failed);
     active.send_ping(shard, /*padding_byte_count=*/0);
   }
   standby_.is_swap_due = false;

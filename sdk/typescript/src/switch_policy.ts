@@ -15,6 +15,8 @@ const MAX_SWITCH_DELAY = 750;
 // is then probably only that too, and an activation would lengthen both backlogs.
 const BACKLOG_DELAY_FACTOR = 4;
 const MAX_BACKLOG_DELAY = 2000;
+// The active gateway may have failed, so that delay ends this long after its last progress.
+const MAX_BACKLOG_STALL = 4000;
 const MAX_HEALTHY_LOG_SILENCE = 50;
 const MIN_STANDBY_LEAD = 150;
 // A gateway that only waits for the log still sends heartbeats. One that has sent nothing for this
@@ -57,10 +59,12 @@ function getStandbyDelay(standby: GatewayConnection): number {
   return standby.maxDelay + standby.roundTrip;
 }
 
-function chooseSwitchDelay(standby: GatewayConnection, hasActiveFailed: boolean): number {
+function chooseSwitchDelay(active: GatewayConnection, standby: GatewayConnection, hasActiveFailed: boolean): number {
+  const stall = standby.receiveTime - active.progressTime;
   const backlog = Math.min(standby.roundTrip, standby.maxDelay);
   const delay = MIN_SWITCH_DELAY + standby.roundTrip + (hasActiveFailed ? 0 : 3 * standby.maxDelay);
-  return Math.max(Math.min(delay, MAX_SWITCH_DELAY), Math.min(BACKLOG_DELAY_FACTOR * backlog, MAX_BACKLOG_DELAY));
+  const backlogDelay = Math.min(BACKLOG_DELAY_FACTOR * backlog, MAX_BACKLOG_DELAY, MAX_BACKLOG_STALL - stall);
+  return Math.max(Math.min(delay, MAX_SWITCH_DELAY), backlogDelay);
 }
 
 export class SwitchPolicy {
@@ -126,7 +130,7 @@ export class SwitchPolicy {
     if (!(isUsable || hasActiveFailed) || standby.progressTime < active.progressTime + MIN_STANDBY_LEAD) {
       state.lead = undefined;
     } else if (state.isProbePending && !state.lead) {
-      state.lead = { startTime: now, switchTime: now + chooseSwitchDelay(standby, hasActiveFailed) };
+      state.lead = { startTime: now, switchTime: now + chooseSwitchDelay(active, standby, hasActiveFailed) };
       active.sendPing(shard, 0);
     }
     state.isProbePending = state.isSwapDue = false;
