@@ -64,7 +64,7 @@ so clients that leave and return move no others. Four further runs, with new see
 | Switches | 2,747 to 433 | 2,772 to 516 | 2,961 to 405 | 2,233 to 349 |
 | p99, ms | 1,210 to 866 | 596 to 506 | 564 to 408 | 561 to 560 |
 
-`GatewayStealTest` has 640 players for 30 s. With threads at 50% and 80% of a CPU, it had 1,364 and 303 switches before, and has 179 and 30.
+`GatewayStealTest` has 640 players for 30 s. With threads at 50% and 80% of a CPU, it had 1,364 and 303 switches before, and 179 and 30 with these changes.
 
 ## What separate machines then showed
 
@@ -76,6 +76,9 @@ storm depends on the machines, and **these runs don't measure the gain**. Their 
 | After a loss of the leader, gateways got their snapshots in turn. The later ones looked slow and silent, and their clients requested more snapshots elsewhere. | That wait counts as neither for 3 s. | A client stays for 2.9 s, and has left after 3.5 s |
 | The logins began before the first directory, so none was redirected. | Above 32 sessions, a login waits up to 2.5 s for it. The first one waits for the sample of characters. | 121 players: 80 switches before, 0 after |
 | The login's contention was retained for 60 s, so a gateway with 46% steal then lost its clients slowly. | It is retained for as long as it has recurred, from 10 to 60 s. | |
+
+A later run had 4,165 switches during its load: 1,425 `thread`, 982 `slow`, 961 `recovery` and 797 `advice`. Its log named only two gateways as slow, one at a time,
+and the areas never changed.
 
 ## A lost gateway
 
@@ -108,4 +111,6 @@ The last row only reflects the cost model. The wait grows with the cost: it was 
 ## An overloaded leader
 
 A throttled partition still filled its window of 8 steps, and late actions were flushed in records that no window counted. With batches every 480 ms, the longest wait of 40 seeds was 5.5 s. It was 5.1 s
-with a window of 4, 5.4 s without those records, and 4.2 s with both. With 750 ms it is 3.3 to 4.3 s; 12 seeds had 3.2 to 4.8 s before. Smaller windows gained at most 0.3 s.
+with a window of 4, 5.4 s without those records, and 4.2 s with both. With 750 ms it is 3.3 to 4.3 s; 12 seeds had 3.2 to 4.8 s before. Later changes of the leader raised that to 3.5 to 4.7 s.
+With one step between the two late ones instead of 3, it was 3.2 to 4.6 s, and with a window of 3 too, 3.3 to 4.2 s. That was rejected, because a payment then waited 5.7 s
+beside a node on a slow link. **So the slack is still small.**
