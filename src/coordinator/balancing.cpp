@@ -35,6 +35,16 @@ std::int64_t get_weight(const Layout& layout, SessionId session) {
   return layout.get_nodes().at(session).weight;
 }
 
+// A node steps all its players after the start of the slot, and each takes as long as 100 NPCs. The
+// parts of a plaza weigh little, so by weight alone one node would get them all.
+std::int64_t get_crowd_weight(const Node& node) {
+  constexpr std::size_t insignificant_player_count = 300;
+  constexpr std::int64_t player_cost = std::int64_t{100} * moving_weight;
+  const std::size_t excess_count =
+      node.player_count - std::min(node.player_count, insignificant_player_count);
+  return node.weight + static_cast<std::int64_t>(excess_count) * player_cost;
+}
+
 std::optional<WeightSummary> summarize_weights(const Layout& layout) {
   std::vector<std::pair<std::int64_t, SessionId>> weights;
   double total_weight = 0;
@@ -120,7 +130,7 @@ std::optional<SessionId> find_receiver(const Layout& layout, SessionId excluded_
     const std::tuple rank{has_spare_capacity(node) ? 0.0 : node.utilization,
                           node.speed,
                           is_for_crowd && node.is_distant,
-                          node.weight,
+                          is_for_crowd ? get_crowd_weight(node) : node.weight,
                           node.leaf_count,
                           session};
     if (!best || rank < *best) best = rank;

@@ -20,7 +20,8 @@ inline constexpr double overload_utilization = 0.8;
 }
 
 // Returns the best node other than `excluded_session`: one with spare capacity, then one of normal
-// speed, then one that is not distant if `is_for_crowd`, then the lightest.
+// speed, then one that is not distant if `is_for_crowd`, then the lightest. For a crowd, a
+// node with many players counts as heavier.
 [[nodiscard]] std::optional<SessionId> find_receiver(const Layout& layout,
                                                      SessionId excluded_session, bool is_for_crowd);
 

@@ -112,6 +112,7 @@ void Layout::add_load(const Leaf& leaf) {
   if (node == nodes_.end()) return;
   ++node->second.leaf_count;
   node->second.weight += leaf.weight;
+  node->second.player_count += leaf.player_count;
   node->second.utilization += leaf.utilization;
 }
 
@@ -120,6 +121,7 @@ void Layout::subtract_load(const Leaf& leaf) {
   if (node == nodes_.end()) return;
   --node->second.leaf_count;
   node->second.weight -= leaf.weight;
+  node->second.player_count -= leaf.player_count;
   node->second.utilization -= leaf.utilization;
 }
 

@@ -31,6 +31,7 @@ struct Node {
   NodeSpeed speed = NodeSpeed::normal;
   std::size_t leaf_count = 0;
   std::int64_t weight = 0;
+  std::size_t player_count = 0;
   double utilization = 0;
 };
 

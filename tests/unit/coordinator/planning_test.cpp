@@ -98,6 +98,18 @@ TEST_F(PlanningTest, CrowdSplitsAndMergesAfterDispersal) {
   expect_stable_map();
 }
 
+TEST_F(PlanningTest, PartsOfALargeCrowdGoToDifferentNodes) {
+  add_objects(ObjectType::npc, 120'000, {});
+  const std::vector<ObjectId> crowd = add_objects(ObjectType::player, 2'400, {});
+  start_world(6);
+  scatter_objects(crowd, {1'700, 2'300, 160});
+  run_for(6s);
+  std::map<SessionId, int> player_counts;
+  for (const ObjectId id : crowd) ++player_counts[get_object(id).session];
+  EXPECT_THAT(player_counts, testing::Each(testing::Pair(testing::_, testing::Le(650))));
+  expect_stable_map();
+}
+
 TEST_F(PlanningTest, SplitThresholdAndMinimumWidthHold) {
   add_objects(ObjectType::player, 150, plaza);
   start_world(1);
