@@ -27,8 +27,10 @@ void PartitionWriter::adopt_object(Object object) {
   key_claims_.track_object(adopted);
   pose_history_.adopt_root(adopted);
   if (adopted.has_pose) obstacles_.refresh_root(adopted.id);
-  if (adopted.layers != 0 && !context_.definition.districts().empty())
-    index_pending_links(adopted.id);
+  // Only a loan defers a link, but a restore may have merged the shards since.
+  const bool has_had_districts =
+      !context_.definition.districts().empty() || !context_.definition.retired_shards().empty();
+  if (adopted.layers != 0 && has_had_districts) index_pending_links(adopted.id);
 }
 
 bool PartitionWriter::is_locked(const Object& root) const {

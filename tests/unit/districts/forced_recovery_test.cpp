@@ -1,5 +1,6 @@
 // A forced recovery of one shard, whose survivor lacks the last records.
 #include "authority/repair/cut_repair.h"
+#include "authority/reshard/resharding.h"
 #include "log_client/log_link.h"
 #include "protocol/codec/accounts.h"
 #include "protocol/shard.pb.h"
@@ -481,6 +482,31 @@ TEST_F(LostLinkTest, PendingLinkOfOnlyOneRootIsRemoved) {
   get_driver().log_in(player);
   EXPECT_EQ(run_action(player, {}, "chat { text: 'hello' }"), proto::RESULT_OK);
   EXPECT_THAT(find_object(player)->data->links(), testing::IsEmpty());
+}
+
+// Without nodes, the link is still pending in the restored state.
+TEST_F(LostLinkTest, PendingLinkIsCompletedAfterARestoreToOneShard) {
+  const std::array ids{make_object_id(ShardId{0}, {}, 1), make_object_id(ShardId{1}, {}, 1)};
+  for (const std::uint32_t shard : {0, 1}) {
+    const auto make_root = [&](ObjectId id) {
+      proto::Object container = game::make_container(id, make_pose(998 + 4 * shard, 500));
+      proto::ServerState state;
+      state.add_pending_links(to_number(ids[1 - shard]));
+      container.mutable_data()->set_server_state(state.SerializeAsString());
+      return container;
+    };
+    ASSERT_EQ(add_object(shard, make_root), ids[shard]);
+  }
+  start_shards();
+  cluster.run_for(2s);
+  std::vector<const Authority*> shards;
+  while (shards.size() < shard_count) shards.push_back(find_authority(shards.size()));
+  restore_shards(reshard_city(shards, 1));
+
+  add_node(0, std::nullopt);
+  cluster.run_for(2s);
+
+  EXPECT_THAT(find_object(ids[0])->data->links(), testing::ElementsAre(to_number(ids[1])));
 }
 
 }  // namespace
