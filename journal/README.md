@@ -50,6 +50,7 @@ The [manual](../docs) describes the present.
 - [Dormant objects](dormant-objects.md)
 - [Records and indexes](records-and-indexes.md)
 - [Import, erasure and world fields](import-and-erasure.md)
+- [Timings of the features of 0.5.0](feature-timings.md)
 - [Removing tombstones](tombstone-removal.md)
 - [Bounded work: messages, grants, snapshots and sizes](bounded-work.md)
 
