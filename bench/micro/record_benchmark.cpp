@@ -69,19 +69,7 @@ class RecordBenchmark {
 
   void create_records(std::uint32_t record_count) {
     std::vector<double> durations_ms;
-    while (record_count_ < record_count) {
-      proto::Record creation = make_batch();
-      auto& transaction = *creation.mutable_session_record()->mutable_batch()->add_transactions();
-      std::vector<ObjectId> ids;
-      while (ids.size() < batch_record_count) {
-        *transaction.add_operations()->mutable_create()->mutable_object() =
-            draw_record(ids.emplace_back(make_id(++record_count_)));
-      }
-      durations_ms.push_back(measure_ms([&] {
-        apply_record(authority_, creation);
-        make_dormant(ids);
-      }));
-    }
+    while (record_count_ < record_count) durations_ms.push_back(create_batch());
     print_percentiles("create 100 records", durations_ms);
   }
 
@@ -142,6 +130,10 @@ class RecordBenchmark {
     AuthoritySnapshot snapshot;
     fmt::print("checkpoint pause: {:.3f} ms\n",
                measure_ms([&] { snapshot = authority_.take_snapshot(); }));
+    // The snapshot shares each part of the pages' directory until that part's first change.
+    double creation_ms = 0;
+    for (int count = 0; count < 10; ++count) creation_ms += create_batch();
+    fmt::print("creation of 1,000 records after it: {:.1f} ms\n", creation_ms);
     fmt::print("checkpoint write: {:.0f} ms\n", measure_ms([&] {
                  store_checkpoint(directory, {.index = index},
                                   serialize_state(std::move(snapshot)));
@@ -163,6 +155,21 @@ class RecordBenchmark {
  private:
   static ObjectId make_id(std::uint32_t counter) {
     return make_object_id({}, SessionId{owner_session}, counter);
+  }
+
+  // Returns the duration of the apply.
+  double create_batch() {
+    proto::Record creation = make_batch();
+    auto& transaction = *creation.mutable_session_record()->mutable_batch()->add_transactions();
+    std::vector<ObjectId> ids;
+    while (ids.size() < batch_record_count) {
+      *transaction.add_operations()->mutable_create()->mutable_object() =
+          draw_record(ids.emplace_back(make_id(++record_count_)));
+    }
+    return measure_ms([&] {
+      apply_record(authority_, creation);
+      make_dormant(ids);
+    });
   }
 
   // The probability of an index is inversely proportional to it.
