@@ -1,4 +1,4 @@
-// The choice of character in examples/city, on real processes, with a simulation node killed.
+// The choice of character in examples/city, on real processes, with the simulation nodes killed.
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client, createCharacter, deleteCharacter, listCharacters } from "@nimbara/client";
@@ -32,7 +32,7 @@ for (const shardCount of [1, 4]) {
       await firstClient.actions.teleport(STATION);
 
       const secondLogin = logIn(ada, thief);
-      process.kill(city.findProcess("simulate"), "SIGKILL");
+      city.killNodes();
       const secondClient = await secondLogin;
       assert.equal((await firstClient.ended).reason, "replaced");
       await secondClient.actions.teleport(VILLA_GARDEN);

@@ -1,4 +1,4 @@
-// The features of examples/city that use records, on real processes. Each case kills a simulation node.
+// The features of examples/city that use records, on real processes. Each case kills the simulation nodes.
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import path from "node:path";
@@ -40,12 +40,12 @@ async function listPages(player, name, values) {
 }
 
 const cases = {
-  async "lists a garage, and lets only the police search the cars"(logIn, city, killNode) {
+  async "lists a garage, and lets only the police search the cars"(logIn, city) {
     const [owner, officer] = await Promise.all(["Ada", "officer"].map(logIn));
     await owner.teleport(VILLA_GARDEN);
     await officer.takeJob(STATION, "Police:");
     const calls = [owner.callAction("buy_car", { color: "teal" }), owner.callAction("buy_car", { color: "red" }), owner.callAction("garage")];
-    killNode();
+    city.killNodes();
     const [plate, otherPlate, garage] = await Promise.all(calls);
     assert.deepEqual(garage.entries.map((entry) => entry.plate), [plate, otherPlate].sort());
 
@@ -57,12 +57,14 @@ const cases = {
 
     assert.match(await owner.getRefusal("search", { name: "a" }), /needs the job/);
     await owner.client.logout();
-    assert.equal((await listPages(officer, "search", { name: "AD" })).length, 2);
+    const search = listPages(officer, "search", { name: "AD" });
+    city.killNodes();
+    assert.equal((await search).length, 2);
     assert.deepEqual(await listPages(officer, "search", { plate }), [{ plate, color: "teal", owner: "ada" }]);
     assert.deepEqual(await officer.callAction("officers"), ["officer"]);
   },
 
-  async "keeps a conversation beyond the inbox, and erases the oldest texts"(logIn, city, killNode) {
+  async "keeps a conversation beyond the inbox, and erases the oldest texts"(logIn, city) {
     const [sender, receiver] = await Promise.all(["sender", "receiver"].map(logIn));
     await sender.teleport(VILLA_GARDEN);
     await receiver.teleport(STATION);
@@ -70,7 +72,7 @@ const cases = {
     const texts = Array.from({ length: 45 }, (_, index) => `text ${index}`);
     for (const [index, text] of texts.entries()) {
       await sender.callAction("text", { to, text });
-      if (index === 10) killNode();
+      if (index === 10) city.killNodes();
       await waitUntil("the text arrives", async () => (await receiver.callAction("inbox")).length > 0);
     }
     const readHistory = async () => (await listPages(sender, "history", { with: to })).map(({ text }) => text).reverse();
@@ -80,7 +82,7 @@ const cases = {
     assert.deepEqual(await readHistory(), texts.slice(20));
   },
 
-  async "sorts 10,000 listings, and sells one to one of two buyers"(logIn, city, killNode) {
+  async "sorts 10,000 listings, and sells one to one of two buyers"(logIn, city) {
     const [dealer, seller, ...buyers] = await Promise.all(["dealer", "seller", "west", "east"].map(logIn));
     await appendToFile(city, "scripts/stock.lua", `${STOCK_SCRIPT} ${ADDED_SCRIPT}`);
     for (let first = 0; first < LISTING_COUNT; first += 500) await dealer.callAction("stock", first);
@@ -95,7 +97,7 @@ const cases = {
     const listPrices = async () => (await listPages(buyers[0], "listings", { item: "bandage" })).map(({ price }) => price);
     assert.deepEqual(await listPrices(), Array.from({ length: 60 }, (_, index) => 100 + index));
     const calls = buyers.map((buyer) => buyer.getRefusal("buyout", { listing }));
-    killNode();
+    city.killNodes();
     const codes = await Promise.all(calls);
     assert.deepEqual([...codes].sort(), ["no such listing", "ok"]);
     assert.deepEqual(
@@ -107,10 +109,10 @@ const cases = {
     await waitUntil("the seller is paid", () => seller.state.balance === 500 - 15 + 100);
   },
 
-  async "fills an added index with the dormant listings"(logIn, city, killNode) {
+  async "fills an added index with the dormant listings"(logIn, city) {
     const player = await logIn("reader");
     await appendToFile(city, "world/records.toml", ADDED_INDEXES);
-    killNode();
+    city.killNodes();
     const minimums = Array.from({ length: LISTING_COUNT / 100 }, (_, index) => 101 + 100 * index);
     const counts = await Promise.all(minimums.map((min) => player.callAction("count_listings", min)));
     assert.deepEqual(counts, minimums.map(() => 100));
@@ -127,12 +129,11 @@ for (const shardCount of [1, 4]) {
       await player.logIn();
       return player;
     };
-    const killNode = () => process.kill(city.findProcess("simulate"), "SIGKILL");
     try {
       const counts = ["--shard-count", `${shardCount}`, "--replica-count", "1", "--simulation-node-count", `${shardCount + 1}`];
       await city.start({ worldDirectory: EXAMPLE, initOptions: counts, upOptions: ["--no-console"] });
       for (const [name, runCase] of Object.entries(cases)) {
-        await context.test(name, () => runCase(logIn, city, killNode));
+        await context.test(name, () => runCase(logIn, city));
         await Promise.all(players.splice(0).map(({ client }) => client?.logout()));
       }
       assert.doesNotMatch(city.output, /\[script\]/);

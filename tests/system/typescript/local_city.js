@@ -62,13 +62,22 @@ export class LocalCity extends ProcessGroup {
     return requireCommand("token", this.directory, "--account", account, ...options);
   }
 
-  // Returns the id of the launcher's child that has `argument` on its command line.
+  // Returns the id of the launcher's first child that has `argument` on its command line.
   findProcess(argument) {
+    return this.#listProcesses(argument)[0];
+  }
+
+  // A single node may own none of a test's objects. The launcher restarts them all.
+  killNodes() {
+    for (const id of this.#listProcesses("simulate")) process.kill(id, "SIGKILL");
+  }
+
+  #listProcesses(argument) {
     const tasks = `/proc/${this.getProcessId("up")}/task`;
     return fs
       .readdirSync(tasks)
       .flatMap((task) => readProcessFile(`${tasks}/${task}/children`).match(/\d+/g) ?? [])
       .map(Number)
-      .find((id) => readProcessFile(`/proc/${id}/cmdline`).split("\0").includes(argument));
+      .filter((id) => readProcessFile(`/proc/${id}/cmdline`).split("\0").includes(argument));
   }
 }
