@@ -17,7 +17,7 @@ constexpr Duration overload_duration = 8s;
 Pose make_random_pose(std::uint64_t number) {
   const std::uint64_t width_m = (number >> 60U) % 2 == 0 ? 80 : side_m;
   const auto to_coordinate = [&](std::uint64_t bits) {
-    return static_cast<double>((side_m - width_m) / 2 + bits % width_m);
+    return static_cast<double>(side_m - width_m) / 2 + static_cast<double>(bits % width_m);
   };
   return make_pose(to_coordinate(number), to_coordinate(number >> 24U));
 }

@@ -82,7 +82,7 @@ TEST(PersonalFieldTest, SubjectMayBeDeclaredInAnotherFile) {
   files["world/a.toml"] =
       "[types.character.fields]\nnote = { type = 'text', personal_to = 'partner' }";
   files["world/b.toml"] = "[types.character.fields]\npartner = { type = 'object' }";
-  EXPECT_NO_THROW(parse_world(files));
+  EXPECT_NO_THROW(std::ignore = parse_world(files));
 }
 
 }  // namespace
