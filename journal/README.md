@@ -45,6 +45,7 @@ The [manual](../docs) describes the present.
 - [What a slot costs the leader](leader-cost.md)
 - [What the feed costs the leader](feed-fan-out.md)
 - [Resuming the feed](feed-resumption.md)
+- [Late or wrong views under overload](overloaded-views.md)
 - [A feed from followers](hedged-feed.md)
 - [Taking the input relay and the feed off the apply thread](replica-stages.md)
 - [Dormant objects](dormant-objects.md)

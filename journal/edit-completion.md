@@ -89,6 +89,10 @@ A root opened to all other `on_create` handlers once its own had waited, so `OnC
 
 Waiting handlers now also leave a gated root in its partition. They would otherwise pull it back and forth, and each handoff restarts its handler.
 
+A ring of 400 placements on four shards took about 50 s. The guess was that each link costs several loans, but those took 7 ms. The rest were waits of 1 s:
+a handler kept one neighbour while it waited for another that needed it, until its pin expired. The pin of an edit's `on_create` now lasts 40 ms at first, and doubles at each
+expiry. The ring then took 12 and 13 s. The requester can't give up its parties at once, because it does not learn that its target is gated.
+
 ## Costs and limits
 
 - `apply` fails while a district with objects has no node. `--no-wait` gives the former behaviour.

@@ -21,7 +21,7 @@ One run each, with the command and the whole city (3 replicas per shard, 4 nodes
 One record is in flight at a time, which leaves the leader's apply stage time for the city. Pipelining was not tried.
 
 The first version granted every vehicle to a node of shard 0, as an edit's placements are. The checker then reported vehicles over 256 m
-from their shard's district, so the record now seals them for their own.
+from their shard's district, so the record now seals them for their own. An edit had the same fault, and now shares that code.
 
 ## Erasure
 
@@ -40,4 +40,5 @@ A list of bare ids would erase strangers once an operator starts a new world in 
 
 An ordinary object would be atomic, but every read from another node would fetch it. The fields are instead a map in which the highest version
 wins, so each replica, node and gateway only merges. A node sends its batch right after an assignment, because its other partitions
-can already read the value. A backup's cut does not order a merge after its source, so a restore to a time may have an assignment from just after that time.
+can already read the value. With clocks that differ, a restore to a time had the merge of an assignment from just after that time. A cut now
+has a merge only once some shard has that version. A forced recovery may lose the assignment for good, so a recovery from at most a day before the merge waives that.

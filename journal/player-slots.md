@@ -53,3 +53,14 @@ The list of characters is the gapless sequence of their unique keys. A creation 
 
 Destroying a character would burn or strand its goods, leave dangling owners in vehicles and listings, and let a thief destroy evidence. A deletion is therefore a flag.
 Without the cooldown, a loop of create, pay and delete would mint the starting cash without limit.
+
+## A new cap
+
+An edit that first set `max_player_count` admitted too many for 2 s: the allocator granted at once, and dropped the first report while it loaded its slots. It now keeps
+early reports, and grants nothing until each shard has ended a list of its online characters. That state is not saved, so a leader change during the count lifts it.
+Counting again in each new leadership was rejected, because a stopped district would then block all logins after a failover.
+
+## Delayed requests
+
+After a stall, the requests of an abandoned login gave its user a position that it had used, or registered an erased account. A request has no time, so the leader drops those of a
+gateway that has sent no probe for 1 s, until 250 ms after its next one. Gateways repeat the requests of clients that are still there. A shorter stall is not covered.

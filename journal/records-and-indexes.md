@@ -84,3 +84,28 @@ records below. They are text messages of 3 to 12 words, with four fields and two
 A restart also replays the log since the last checkpoint. A replica that was killed just after the creation of 10 million records answered
 a query again after 12 s, in one run on the busy machine: `node bench/typescript/record_queries.js 10000000`.
 [`scenarios/festival_records.toml`](../scenarios/festival_records.toml) is the festival with a million records, in which each purchase queries a page.
+
+## Creating 25,000 records per second
+
+`festival_records.toml` lost 1% of its steps while its scripts created a million records. A profile showed about 14 µs per record in each replica, and 28 µs in the nodes.
+
+| Change | Effect |
+|---|---|
+| A search of a paged map continues from the previous one, compares 16 inline bytes of each page's first key, and replaces a page in its slot | Create 100, with 500,000 records, alternating: 0.67, 0.66 and 0.68 ms before; 0.41, 0.40 and 0.61 after |
+| `create_object` and `mint_item` save their fields together | The fields took 32% of the nodes' time, and each parsed all three sections. Not measured by itself. |
+| Prefetch the reference counts before copying a shared chunk | 15, 18 and 17 ms against 20, 22 and 13, so it was dropped |
+
+With one replica, few NPCs and one move per second, on 3 busy CPUs, the replica used 0.61 of a core before the first two changes, and 0.41 and 0.43 after. The nodes used
+1.04, and then 0.62 and 0.68. Some players still lost steps there, and moves took 2.5 to 3 times longer at p99 during checkpoints. No sync took over 40 ms.
+
+After a checkpoint's snapshot, the first change of each chunk copies its 256 slots. With a million records the next 1,000 creations take 13 to 22 ms instead of 5, and
+that cost grows with the number of chunks that they touch. The checkpoint's pause does not include it.
+
+## The festival with 10 million records
+
+Scripts would need 400 s to create them, and the checker would replay each one and compare it in every checkpoint. A `CreateWorld` with their pages would be one entry of 600 MiB.
+So the harness writes them into a first checkpoint, and counts and removes them in every checkpoint before the dump. The replicas of such a shard, as of a restored one,
+start at the same index, and would have written all their checkpoints at the same time; their first ones are now spread too.
+
+One run of `festival_records_10m.toml` had a fifth of the NPCs and one move per second, on 3 busy CPUs. The largest replica peaked at 1,554 MiB, the killed leader was a
+verified voter 5.7 s after its restart, and P19 and P24 held.
