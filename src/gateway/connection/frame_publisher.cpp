@@ -68,6 +68,10 @@ bool FramePublisher::can_start_view(Instant now) {
     if (now < target_deadline_) return false;
     events_.get_delivery().report_gap();
   }
+  return is_view_complete(now);
+}
+
+bool FramePublisher::is_view_complete(Instant now) {
   return subscription_.is_ready() && positions_.can_start_view(subscription_.get_shards(), now);
 }
 
@@ -132,7 +136,8 @@ void FramePublisher::publish_round(const std::optional<Round>& round, FrameScrat
   events_.get_delivery().start_round(now, context_.definition.get_policy().slot_duration);
   if (round_character_ == nullptr) return;
   if (!is_established_) {
-    if (!can_send_welcome(*round_character_)) return;
+    // Since the join, the character may have teleported, and a stalled feed may have resumed.
+    if (!can_send_welcome(*round_character_) || !is_view_complete(now)) return;
     group_deadline_ = std::min(group_deadline_, now + divided_group_timeout);
     if (now < group_deadline_ && view_.has_withheld_group(scratch.workspace, *viewpoint_)) return;
     is_established_ = true;

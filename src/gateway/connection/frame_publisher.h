@@ -37,6 +37,7 @@ class FramePublisher {
   }
   void report_event_gap() { events_.get_delivery().report_gap(); }
   // Returns whether the mirror has enough of `character` for a login or a resumption.
+  [[nodiscard]] bool is_view_complete(Instant now);
   [[nodiscard]] bool can_send_welcome(const Object& character) const;
   void allow_incomplete_inventory() { allows_incomplete_inventory_ = true; }
   // Subscribes to the view of `character`, or closes the channel if that is refused. A login's

@@ -433,6 +433,32 @@ TEST_F(DistrictTest, ResultFromBeforeASwitchArrivesWhenTheLoanHasReturned) {
   EXPECT_THAT(player.result_sequences, testing::ElementsAre(1U));
 }
 
+// After the join, the first frame waits for a group whose members have copies from two feeds.
+TEST_F(DistrictTest, DeferredFirstFrameWaitsForTheCellsOfATeleport) {
+  add_gateway();
+  const ObjectId prop = get_log().add_object(proto::KIND_PROP, make_pose(-2'990, 0));
+  const ObjectId rider = get_log().add_object(proto::KIND_PROP, make_pose(-1, 0));
+  const ObjectId vehicle =
+      place_object(get_log().add_object(proto::KIND_PLAYER_VEHICLE, make_pose(1, 0)), 1);
+  get_log().edit_object(
+      rider, [=](Object&, proto::ObjectData& data) { data.add_links(to_number(vehicle)); });
+  get_shard(1).edit_object(
+      vehicle, [=](Object&, proto::ObjectData& data) { data.add_links(to_number(rider)); });
+  const ObjectId character = get_log().add_account("a", make_pose(-5, 0));
+  cluster_.run_for(1s);
+  const Player& player = start_player({.token = make_token("a")});
+  cluster_.run_for(150ms);
+  ASSERT_EQ(player.count_events(Event::logged_in), 0U);
+
+  log_host_.network_delay = {50ms, 50ms};
+  get_log().edit_object(
+      character, [](Object& object, proto::ObjectData&) { object.pose = make_pose(-3'000, 0); });
+  wait_for_login(player);
+
+  EXPECT_EQ(player.get_client().get_private_state().pose.position, make_pose(-3'000, 0).position);
+  EXPECT_NE(player.get_client().find_object(prop), nullptr);
+}
+
 TEST_F(DistrictTest, LeavesGatewayThatIsCutOffFromOwnShard) {
   add_gateway();
   add_gateway();
