@@ -1,7 +1,7 @@
 // A mock webhook receiver on loopback. It appends each accepted event to a file as one JSON line.
 // Usage: node webhook_receiver.js PORT SECRET OUTPUT_FILE [CERTIFICATE_FILE KEY_FILE]
 import { createHmac } from "node:crypto";
-import { appendFileSync, readFileSync } from "node:fs";
+import { readFileSync, renameSync, writeFileSync } from "node:fs";
 import http from "node:http";
 import https from "node:https";
 
@@ -11,6 +11,12 @@ let requestCount = 0;
 function hasValidSignature(header, body) {
   const [, time, digest] = /^t=(\d+),v1=([0-9a-f]{64})$/.exec(header) ?? [];
   return digest === createHmac("sha256", secret).update(`${time}.${body}`).digest("hex");
+}
+
+// The test kills the receiver at any time, and SIGKILL can interrupt an append in the middle of a line.
+function appendAtomically(text) {
+  writeFileSync(`${outputFile}.new`, readFileSync(outputFile, { encoding: "utf8", flag: "a+" }) + text);
+  renameSync(`${outputFile}.new`, outputFile);
 }
 
 // Among every five requests it refuses one, and stores one without acknowledging it.
@@ -24,7 +30,7 @@ async function handleRequest(request, response) {
     response.writeHead(503).end();
   } else {
     const lines = JSON.parse(body).events.map((event) => `${JSON.stringify(event)}\n`);
-    appendFileSync(outputFile, lines.join(""));
+    appendAtomically(lines.join(""));
     if (requestCount % 5 === 3) request.socket.destroy();
     else response.writeHead(204).end();
   }
