@@ -6,6 +6,7 @@
 #include "authority/apply/message_router.h"
 #include "authority/editor/fencing.h"
 #include "core/planted_bugs.h"
+#include "objects/data_prefetch.h"
 #include "protocol/codec/partition_map.h"
 
 namespace nimbara {
@@ -84,16 +85,17 @@ void GrantAssigner::apply_takeover(const proto::Takeover& takeover) {
   if (!is_bug_planted("no_fencing")) metadata_.steps.erase_session(session);
 
   std::vector<ObjectId> owned_ids;
-  for (const Object& object : get_store().get_elements()) {
+  for (ObjectIndex index = 0; index < store_.get_element_count(); ++index) {
+    const Object& object = store_.get_stale_element(index);
     if (object.session == session) owned_ids.push_back(object.id);
   }
   std::ranges::sort(owned_ids);
   bool has_remaining_group = false;
-  for (const ObjectId id : owned_ids) {
+  visit_prefetched(store_, owned_ids, PrefetchDepth::data, [&](ObjectId id) {
     const Object& object = store_.get(id);
-    if (object.session != session) continue;  // Moved with an earlier member of its group.
-    has_remaining_group |= !grant_at_home(object);
-  }
+    // Otherwise it has moved with an earlier member of its group.
+    if (object.session == session) has_remaining_group |= !grant_at_home(object);
+  });
   if (!has_remaining_group) metadata_.sessions.erase(session);
 }
 

@@ -1,6 +1,7 @@
 #include "authority/apply/live_object_index.h"
 
 #include "authority/apply/authority.h"
+#include "objects/data_prefetch.h"
 
 namespace nimbara {
 
@@ -14,7 +15,8 @@ void LiveObjectIndex::count_changes(const ObjectStore& store, const ApplyResult&
   for (const ApplyResult::Change& change : result.changes) {
     if (!change.is_movement_only) recount_object(store, change.id);
   }
-  for (const ObjectId id : result.granted_roots) recount_object(store, id);
+  visit_prefetched(store, result.granted_roots, PrefetchDepth::data,
+                   [&](ObjectId id) { recount_object(store, id); });
 }
 
 LiveObjectIndex::SessionTotals LiveObjectIndex::get_totals(SessionId session) const {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "objects/data_prefetch.h"
+
 namespace nimbara::shard {
 
 void GrantQueue::add_roots(std::vector<ObjectId> roots, LogIndex index,
@@ -11,8 +13,9 @@ void GrantQueue::add_roots(std::vector<ObjectId> roots, LogIndex index,
 }
 
 void GrantQueue::add_grant(PendingGrant grant) {
-  std::ranges::copy_if(grant.roots, std::back_inserter(grant.players),
-                       [&](ObjectId id) { return is_online_player(store_.get(id)); });
+  visit_prefetched(store_, grant.roots, PrefetchDepth::object, [&](ObjectId id) {
+    if (is_online_player(store_.get(id))) grant.players.push_back(id);
+  });
   grants_.push_back(std::move(grant));
 }
 
@@ -50,6 +53,9 @@ void GrantQueue::add_missing_roots(const proto::Attach& attach, const RecentGran
 
 std::string GrantQueue::take_chunk() {
   PendingGrant& grant = grants_.front();
+  constexpr std::size_t typical_chunk_root_count = 2'048;
+  prefetch_with_data(
+      store_, std::span(grant.roots).last(std::min(grant.roots.size(), typical_chunk_root_count)));
   MessageBuilder chunk;
   std::string encoding;
   std::size_t byte_count = 0;

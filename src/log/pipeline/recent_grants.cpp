@@ -4,20 +4,21 @@
 #include <ranges>
 
 #include "coordinator/failure_detector.h"
+#include "objects/data_prefetch.h"
 
 namespace nimbara::shard {
 
 void RecentGrants::handle_applied(const proto::Record& record, const ApplyResult& result) {
   track_steps(record, result);
-  for (const ObjectId id : result.granted_roots) {
+  visit_prefetched(store_, result.granted_roots, PrefetchDepth::object, [&](ObjectId id) {
     const Object* root = find_owned_root(id);
-    if (root == nullptr) continue;
+    if (root == nullptr) return;
     SessionGrants& grants = sessions_[root->session];
     grants.positions.emplace_back(root->grant_index, id);
-    if (grants.positions.size() <= max_recent_grant_count) continue;
+    if (grants.positions.size() <= max_recent_grant_count) return;
     grants.dropped_position = std::max(grants.dropped_position, grants.positions.front());
     grants.positions.pop_front();
-  }
+  });
   sessions_.erase(result.closed_session);
 }
 
@@ -42,9 +43,9 @@ void RecentGrants::track_steps(const proto::Record& record, const ApplyResult& r
                                         : imported_groups[0].covered_slot();
   }
   std::map<SessionId, std::vector<ObjectId>> roots_by_session;
-  for (const ObjectId id : result.granted_roots) {
+  visit_prefetched(store_, result.granted_roots, PrefetchDepth::object, [&](ObjectId id) {
     if (const Object* root = find_owned_root(id)) roots_by_session[root->session].push_back(id);
-  }
+  });
   for (const auto& [session, roots] : roots_by_session) {
     steps_.record_grant(session, authority_.get_metadata().index, roots, latest_coverage_,
                         current_slot);
@@ -71,7 +72,8 @@ std::vector<RecentGrants::Position> RecentGrants::collect_roots_after(SessionId 
     if (object.session == session && current > position) positions.push_back(current);
   };
   if (position < grants->second.dropped_position) {
-    std::ranges::for_each(store_.get_elements(), add_if_later);
+    for (ObjectIndex index = 0; index < store_.get_element_count(); ++index)
+      add_if_later(store_.get_stale_element(index));
   } else {
     for (const auto& [index, id] : std::views::reverse(grants->second.positions)) {
       if (index < position.first) break;

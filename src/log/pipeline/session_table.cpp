@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "coordinator/failure_detector.h"
+#include "objects/data_prefetch.h"
 #include "protocol/codec/heartbeat.h"
 
 namespace nimbara::shard {
@@ -259,12 +260,12 @@ void SessionTable::broadcast_definition() {
 void SessionTable::queue_grants(const ApplyResult& result) {
   const ObjectStore& store = authority_.get_store();
   std::map<SessionId, std::vector<ObjectId>> roots_by_session;
-  for (const ObjectId id : result.granted_roots) {
+  visit_prefetched(store, result.granted_roots, PrefetchDepth::object, [&](ObjectId id) {
     // A lookup would unpack a group that has just become dormant.
     if (!store.get_dormant_table().contains(id)) {
       roots_by_session[store.get(id).session].push_back(id);
     }
-  }
+  });
   for (auto& [session, roots] : roots_by_session) {
     if (!is_attached(session)) continue;
     const auto [queue, is_first_grant] = grant_queues_.try_emplace(session, store);
