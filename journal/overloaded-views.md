@@ -17,6 +17,7 @@ afterwards compares each view and private state with the log.
 | Before | 4,096 | 80; 30 | No violation |
 | Before | 256 to 4,096 | 60; 0 | One frame lacked a container for over 1 s. Every view converged. |
 | After | 256 to 4,096 | 80; 40 | No violation, with 4,403 pauses and 5,536 switches |
+| After, with later changes of the feed and the gateways | 256 to 4,096 | 260; 100 | No violation |
 
 The first guess was that a pause discards the copy of a new cell, but that happened only three times in the failing seed. The cause was that
 requests wait for the end of a replay, and each replay overflowed again. The subscriber thus got recent updates of its old topics, and

@@ -99,7 +99,7 @@ With one replica, few NPCs and one move per second, on 3 busy CPUs, the replica 
 1.04, and then 0.62 and 0.68. Some players still lost steps there, and moves took 2.5 to 3 times longer at p99 during checkpoints. No sync took over 40 ms.
 
 After a checkpoint's snapshot, the first change of each chunk copies its 256 slots. With a million records the next 1,000 creations take 13 to 22 ms instead of 5, and
-that cost grows with the number of chunks that they touch. The checkpoint's pause does not include it.
+with 10 million 46 ms, in one run. The checkpoint's pause, which was 0.7 ms there, does not include that.
 
 ## The festival with 10 million records
 
