@@ -48,6 +48,8 @@ The [manual](../docs) describes the present.
 - [Late or wrong views under overload](overloaded-views.md)
 - [A feed from followers](hedged-feed.md)
 - [Taking the input relay and the feed off the apply thread](replica-stages.md)
+- [The apply thread with 10,000 players](leader-at-full-size.md)
+- [Why snapshots saturated the feed](feed-overload.md)
 - [Dormant objects](dormant-objects.md)
 - [Records and indexes](records-and-indexes.md)
 - [Import, erasure and world fields](import-and-erasure.md)
