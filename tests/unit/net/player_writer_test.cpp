@@ -3,6 +3,7 @@
 
 #include <fstream>
 
+#include "core/stage.h"
 #include "tests/support/server_certificate.h"
 #include "tests/support/temporary_directory.h"
 #include "tests/unit/net/scripted_process.h"
@@ -81,6 +82,21 @@ TEST_P(PlayerWriterTest, BurstsArriveInOrderAndBeforeTheClose) {
   });
   for (const auto& [id, messages] : received_messages_) ASSERT_EQ(messages, sent_messages);
   EXPECT_EQ(count_writer_threads(), writer_count);
+}
+
+// The writers still hold the streams when their links get new connection objects.
+TEST_P(PlayerWriterTest, TransferDuringABurstLosesNoMessage) {
+  std::vector<std::string> sent_messages;
+  run_links(100, [&] {
+    for (const std::size_t byte_count : {10, 5'000, 20})
+      send_to_all_links(sent_messages.emplace_back(byte_count, 'A' + sent_messages.size()));
+    if (sent_messages.size() == 30) return close_all_links();
+    StageHost& host = get_stage_host(server_.host);
+    for (const ConnectionId id : std::exchange(server_links_, {}))
+      host.adopt_connection(host.release_connection(id));
+  });
+  ASSERT_EQ(sent_messages.size(), 30U);
+  for (const auto& [id, messages] : received_messages_) ASSERT_TRUE(messages == sent_messages);
 }
 
 TEST_P(PlayerWriterTest, LoopContinuesTheWritesThatTheSocketsRefuse) {
