@@ -22,6 +22,7 @@ The [manual](../docs) describes the present.
 - [What the fixes of 0.4.0 cost in the festival](cost-of-fixes.md)
 - [The festival on separate machines](separate-machines.md)
 - [Districts on separate machines](scaling.md)
+- [Figures of versions 0.2.0 and 0.3.0 on separate machines](scaling-figures.md)
 
 ## Consensus and storage
 

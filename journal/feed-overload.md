@@ -17,7 +17,7 @@ So the cost per second was that of all unfinished copies, and the longer they wa
 | Change | Result on separate machines |
 |---|---|
 | None | Run 8: after a power loss of the leader, clients switched gateways, and the feed was saturated for 6 s. Its profile had only the copying and encoding of objects. |
-| Apply starts a part only while the feed has confirmed all but 4,096 objects, and subscribers share one limit on encoding per poll | With 2 threads per gateway, logins ended and the mailbox no longer overflowed. **With 3 to 8, runs 15 and 16 never finished their logins:** 70% of the feed's samples were in `TopicCopy::apply_entry`. The window had made each copy slower, and so more of them unfinished. |
+| Apply starts a part only while the feed has confirmed all but 4,096 objects, and subscribers share one limit on encoding per poll | With 2 threads per gateway, logins ended and the mailbox no longer overflowed. **With more, runs 15 and 16 never finished their logins:** 70% of the feed's samples were in `TopicCopy::apply_entry`. The window had made each copy slower, and so more of them unfinished. |
 | **The window admits whole copies. A copy that has started is finished first, and without a pause.** Small contents that would wait for a queued copy are dropped. | Run 17 logged in with 3 to 4 threads per gateway, and the feed's peak was 74%. |
 
 I had seen that cost when I read the code, and dismissed it because run 8's profile lacked it. That profile was of a feed that recovered.

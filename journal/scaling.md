@@ -10,7 +10,7 @@ times the festival, whether 1,000 machines cause false takeovers, and where one 
 
 ## Method
 
-[docs/operations/scaling.md](../docs/operations/scaling.md#method) has the machines. A script on each machine started its
+[scaling-figures.md](scaling-figures.md#method) has the machines. A script on each machine started its
 role, sampled `/proc` every 2 s, and injected its own faults at a common start time. It found out
 whether it was a target from `nimbara status`: the owner of the plaza's centre, or the leader of the
 district with most players. The gateway fault hit the first gateway. Roles went to the machines with

@@ -127,3 +127,58 @@ That was not traced. The login p99 was 6.6 s, the load had 35,289 gateway switch
 
 Two variants ran twice each, a few commits later. `festival_level.toml` passed, with an observer p99 of 69 and 72 ms on 1.99 and 2.05 cores; its ground varies by only 0.2 m.
 `festival_records.toml` **failed** P24 while it created its million records, with a p99 of 207 and 122 ms. After their creation, the p99 was 69 and 64 ms.
+
+## Profiling the leader at full size
+
+The load needs about 40 cores, so one machine can't answer these questions. Each was written down before its runs.
+
+| Runs | Question | Answer |
+|---|---|---|
+| 7, 8 | Where do the leader's threads spend their time, what slows the clock at a checkpoint, and what keeps a new leader saturated? | Cache misses and [the checkpoint's capture](leader-at-full-size.md); snapshots for clients that switch |
+| 9 to 14 | What do prefetching, the paced checkpoint and short polls gain, and do fewer nodes, a longer lead or huge pages add to it? | The `commit` p99 falls from 93 to 19 ms. The three options add nothing. |
+| 15, 16 | Do more threads per gateway from the start remove the tail? | They [saturated the feed](feed-overload.md). |
+| 17, 18 | Does the mass login end when copies no longer take turns? | Yes |
+| 19 | Does each fault of a machine at the peak stall players for less than 5 s? | Yes, for at most 1 s |
+| 20 to 22 | Do 14 gateways, which fill the 160 vCPUs, shorten the tail? | Unknown: steal on the load machines dominated. |
+| 23 | Does the bots' lag become valid with 400 bots per load machine instead of 1,000? | Nearly, with 480 |
+
+The servers were those of run 3, but for the gateway count, with roles in the order in which the machines came. From run 15 on, the load machines were the
+better ones of a larger set, by a probe of their timers; that predicted little, because steal appeared only under load. The runs used working copies that also
+traced each step's times, and the table names the nearest commit. The load lasted 30 s, but 40 s in run 7 and 75 s in runs 8 and 19. Gateways had
+`--sessions-per-thread` where the table has a second number. **Every run is invalid by the bots' lag, and fails the view completeness.**
+
+| Run | Commit; seed | Gateways | Observer p99, ms | `commit` p99, ms | Lowest clock rate | Completeness | Login p99, s | Longest stall, ms | Switches | Bots' lag p99, ms | Highest steal of a server |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 7 | 630ad597; 9801 | 10 | 272 | 93 | 0.986 | 0.989 | 5.1 | 1,032 | 3,198 | 5.2 | 16% |
+| 12 | f8e70bf8; 9806 | 10 | 1,752 | 20 | 0.995 | 0.959 | 5.0 | Infinite | 3,724 | 74 | 14% |
+| 13 | The same; 9807 | 10 | 277 | 18 | 0.986 | 0.996 | 6.6 | 1,774 | 5,134 | 22 | 46% |
+| 17 | 455cbad3; 9811 | 10; 400 | 220 | 43 | 0.987 | 0.992 | 4.9 | 516 | 4,165 | 4.9 | 29% |
+| 18 | The same; 9812 | 10 | 385 | 240 | 0.860 | 0.994 | 3.3 | 1,002 | 2,070 | 3.9 | 32% |
+| 19, faults | d33bafb5; 9813 | 10 | 346 | 60 | 0.995 | 0.990 | 2.9 | 998 | 7,964 | 3.3 | 35% |
+| 21 | f8157b73; 9815 | 14; 400 | 543 | 37 | 0.992 | 0.991 | 7.0 | 2,110 | 2,761 | 18 | 30% |
+| 22 | The same; 9816 | 14; 220 | 339 | 41 | 0.937 | 0.993 | 5.4 | 1,073 | 929 | 5.0 | 28% |
+| 23 | a8d5b322; 9817 | 12; 400 | 149 | 37 | 0.995 | 0.995 | 3.0 | 280 | 2,782 | 2.3 | 38% |
+
+None lost a transaction. In run 12, two load machines lost half their time to steal; inputs waited over 5 s, and objects were missing from views. That they were those machines'
+bots is an inference. In run 18 both nodes of one machine were silent for 289 ms, which the checker counts as **two false takeovers**.
+
+| Runs without a report | Seeds | Why |
+|---|---|---|
+| 8 | 9802 | Only profiled. After a power loss of the leader, the feed was saturated for 6 s, and the slow verdicts ended after 14 s. |
+| 9, 10 | 9803, 9804 | A setup of 25 s was too short for some load machines, at steal of up to 55%. |
+| 11, 14 | 9805, 9808 | Ended before their checks. Run 14's trace is in [leader-at-full-size.md](leader-at-full-size.md). |
+| 15, 16 | 9809, 9810 | With 300 and 550 sessions per thread, only 54 and 58% of the first machine's bots were online after 2 minutes. |
+| 20 | 9814 | The replicas lacked the build. |
+
+| Fault of run 19 | Longest stall, ms | Of the players that it did not touch |
+|---|---|---|
+| A machine with 2 nodes paused for 5 s | 998 | 819 |
+| 2 of 12 nodes killed | 698 | 595 |
+| 50 ms of delay on a gateway for 6 s | 308 | 308 |
+| Power loss of a gateway | 806 | 507 |
+| Power loss of the leader | 793 | 65 |
+
+Its history ended 0.3 s behind the log, and its backup verified.
+
+**The load machines decided much of the tail.** With 1,000 bots, a machine's network tunnel takes a whole core, and steal then queues its frames:
+`gateway_to_client` had a p99 of 168 ms in run 21, and of 19 ms in run 23.
