@@ -57,8 +57,18 @@ Without the cooldown, a loop of create, pay and delete would mint the starting c
 ## A new cap
 
 An edit that first set `max_player_count` admitted too many for 2 s: the allocator granted at once, and dropped the first report while it loaded its slots. It now keeps
-early reports, and grants nothing until each shard has ended a list of its online characters. That state is not saved, so a leader change during the count lifts it.
-Counting again in each new leadership was rejected, because a stopped district would then block all logins after a failover.
+early reports, and grants nothing until each shard has ended a list of its online characters.
+
+That state was not saved at first, so a leader change during the count lifted it: a scripted test had 6 players at a cap of 5.
+
+| Option | Verdict |
+|---|---|
+| Count again in each leadership | A stopped district would block all logins after a failover. |
+| The same, with a timeout | Safety would depend on clocks. |
+| Save a flag | A flag from an earlier cap stays set if a leader fails before it clears it. |
+| **Save the counted definition version** | Chosen. It is the ticket of the slot with id 0, so the formats and the apply rules are unchanged. It costs a record per definition change. A leader that inherits a later version counts again. |
+
+That leader awaits the ends of two lists from each shard, since the start of the first may have gone to its predecessor.
 
 ## Delayed requests
 

@@ -1,4 +1,6 @@
 // max_player_count and its queue, under faults.
+#include "log/directory/account_characters.h"
+#include "protocol/codec/districts.h"
 #include "tests/simulator/fault_injector.h"
 #include "tests/simulator/user_city.h"
 #include "tests/support/environment_variables.h"
@@ -11,6 +13,15 @@ using testing::IsEmpty;
 
 std::size_t count_online(const std::vector<UserClient*>& clients) {
   return std::ranges::count_if(clients, &UserClient::is_online);
+}
+
+void block_reports_to_shard_0(UserCity& city) {
+  for (const SimulatedCity::Replica& source : city.replicas) {
+    for (const SimulatedCity::Replica& destination : city.replicas) {
+      if (source.shard != ShardId{} && destination.shard == ShardId{})
+        city.cluster.get_network().block_dials(*source.host, *destination.host);
+    }
+  }
 }
 
 TEST(LoginQueueTest, CapAndOrderHoldFor3000LoginsWhenTheLeaderAndAGatewayAreKilled) {
@@ -105,7 +116,8 @@ TEST(LoginQueueTest, NewCapCountsThePlayersThatAreOnline) {
 
   city.change_limits("max_player_count: 1");
   city.wait_until("slots for both players", [&] {
-    return city.get_leader_state({}).get_metadata().player_slots.collect_sorted_ids().size() == 2;
+    const auto& slots = city.get_leader_state({}).get_metadata().player_slots;
+    return slots.find(first.character) != nullptr && slots.find(second.character) != nullptr;
   });
 
   const UserClient& waiting = city.log_in({"eve"});
@@ -124,12 +136,7 @@ TEST(LoginQueueTest, NewCapAdmitsNobodyUntilEveryDistrictHasCounted) {
     UserCity city(1, {.limits = "", .shard_count = shard_count});
     UserClient& first = city.log_in({"ada"});
     for (const char* account : {"bob", "cid", "dan", "eve"}) city.log_in({account});
-    for (const SimulatedCity::Replica& source : city.replicas) {
-      for (const SimulatedCity::Replica& destination : city.replicas) {
-        if (source.shard != ShardId{} && destination.shard == ShardId{})
-          city.cluster.get_network().block_dials(*source.host, *destination.host);
-      }
-    }
+    block_reports_to_shard_0(city);
 
     city.change_limits("max_player_count: 5");
     const UserClient& waiting = city.log_in({"fay"});
@@ -144,6 +151,60 @@ TEST(LoginQueueTest, NewCapAdmitsNobodyUntilEveryDistrictHasCounted) {
   }
 }
 
+TEST(LoginQueueTest, NextLeaderRepeatsAnIncompleteCount) {
+  for (const bool had_earlier_cap : {false, true}) {
+    UserCity city(1, {.limits = "", .shard_count = 4});
+    UserClient& first = city.log_in({"ada"});
+    if (had_earlier_cap) {
+      city.change_limits("max_player_count: 5");
+      city.cluster.run_for(3s);
+      city.change_limits("");
+      city.cluster.run_for(1s);
+    }
+    for (const char* account : {"bob", "cid", "dan", "eve"}) city.log_in({account});
+    block_reports_to_shard_0(city);
+
+    city.change_limits("max_player_count: 5");
+    city.cluster.run_for(1s);
+    SimulatedHost& former_leader = *city.find_leader()->host;
+    former_leader.kill();
+    const UserClient& waiting = city.log_in({"fay"});
+    former_leader.restart();
+    city.cluster.run_for(8s);
+    city.cluster.get_network().heal();
+    city.cluster.run_for(6s);
+
+    EXPECT_FALSE(waiting.is_online()) << "had_earlier_cap: " << had_earlier_cap;
+    city.log_out(first);
+    city.wait_until("the queued login", [&] { return waiting.is_online(); });
+    EXPECT_EQ(city.measure_online_peaks().player_count, 5U);
+    EXPECT_THAT(city.drain_and_check(), IsEmpty());
+  }
+}
+
+TEST(LoginQueueTest, NextLeaderNeedsNoDistrictAfterACompleteCount) {
+  for (const bool has_later_edit : {false, true}) {
+    UserCity city(1, {.limits = "", .shard_count = 4});
+    UserClient& first = city.log_in({"ada"});
+    city.change_limits("max_player_count: 2");
+    city.cluster.run_for(3s);
+    city.log_out(first);
+    const ShardId stopped_shard{get_object_shard(first.character) == ShardId{3} ? 2U : 3U};
+    for (const SimulatedCity::Replica& replica : city.replicas) {
+      if (replica.shard == stopped_shard) replica.host->kill();
+    }
+    if (has_later_edit) city.change_limits("max_player_count: 3");
+    city.cluster.run_for(1s);
+
+    city.find_leader()->host->kill();
+    const UserClient& client = city.start_login({"ada"});
+    city.cluster.run_for(4s);
+
+    EXPECT_TRUE(client.is_online()) << "has_later_edit: " << has_later_edit;
+    EXPECT_THAT(client.positions, IsEmpty());
+  }
+}
+
 TEST(LoginQueueTest, NewCapWithFreeSlotsDelaysALoginOnlyBriefly) {
   UserCity city(1, {.limits = "", .shard_count = 4});
   city.log_in({"ada"});
@@ -153,6 +214,27 @@ TEST(LoginQueueTest, NewCapWithFreeSlotsDelaysALoginOnlyBriefly) {
   city.cluster.run_for(1500ms);
 
   EXPECT_TRUE(client.is_online());
+}
+
+// The leader drops delayed requests only after a gateway's silence of over 1 s.
+TEST(LoginQueueTest, KnownDefectAbandonedLoginRegistersAfterAShortStall) {
+  UserCity city(1, {""});
+  city.log_in({"bob"});
+  const auto is_registered = [&] {
+    return !shard::list_characters(city.get_leader_state({}), "ada").empty();
+  };
+  for (SimulatedHost* gateway : city.gateways)
+    city.cluster.get_network().block(*gateway, *city.find_leader()->host);
+  const UserClient& client = city.start_login({"ada"});
+  city.cluster.run_for(100ms);
+  client.host->kill();
+  city.cluster.run_for(100ms);
+  ASSERT_FALSE(is_registered());
+
+  city.cluster.get_network().heal();
+  city.cluster.run_for(1s);
+
+  EXPECT_TRUE(is_registered()) << "the defect is fixed; update docs/known-issues.md";
 }
 
 TEST(LoginQueueTest, ClientRenewsATokenThatHasExpiredInTheQueue) {
@@ -265,8 +347,11 @@ TEST_P(RandomLoginsTest, ExceedNoLimitAndLeakNoSlot) {
 
     // The input timeout logs out the characters of the clients that have vanished.
     const auto has_slots = [&] {
-      return city.find_leader() == nullptr ||
-             !city.get_leader_state({}).get_metadata().player_slots.collect_sorted_ids().empty();
+      if (city.find_leader() == nullptr) return true;
+      // The entry with id 0 is no slot, and holds the counted definition version.
+      return std::ranges::any_of(
+          city.get_leader_state({}).get_metadata().player_slots.collect_sorted_ids(),
+          [](ObjectId id) { return id != ObjectId{}; });
     };
     for (int second = 0; second < 120 && has_slots(); ++second) city.cluster.run_for(1s);
     EXPECT_FALSE(has_slots());

@@ -6,6 +6,10 @@
 //
 // The slots of concurrent logins share one record. A login needs no slot if the world has no
 // max_player_count, allows one online character, and the user has only one.
+//
+// Characters that logged in before an edit set the limits have no slot until they are counted. The
+// saved slots include `count_marker`, whose ticket is the latest definition version at which every
+// online character had a slot. A leader that inherits a later version repeats the count.
 #include "log/directory/slot_allocator.h"
 
 #include "log/directory/account_characters.h"
@@ -22,6 +26,8 @@ constexpr Duration slot_query_interval = 2s;  // Applies to one slot.
 // Limits the slots in a query, and the grants in a poll.
 constexpr int max_slice_size = 1'024;
 constexpr std::size_t max_queue_length = 200'000;
+// No object has this id. Without this entry the counted version is 0, which is a new world's.
+constexpr ObjectId count_marker{};
 
 void write_slot(ObjectId character, std::uint64_t ticket, proto::PlayerSlot& slot) {
   slot.set_character(to_number(character));
@@ -129,8 +135,11 @@ void SlotAllocator::handle_report(ShardId source, const proto::SlotReport& repor
   follow_definition();
   if (state_ == State::loading) early_reports_.emplace_back(source, report);
   if (state_ < State::collecting) return;
-  if (report.offline_characters().empty() && report.online_characters_size() < online_report_size)
-    uncounted_shards_.erase(source);
+  if (report.offline_characters().empty() && report.online_characters_size() < online_report_size) {
+    const auto awaited = awaited_list_counts_.find(source);
+    if (awaited != awaited_list_counts_.end() && --awaited->second == 0)
+      awaited_list_counts_.erase(awaited);
+  }
   for (const proto::PlayerSlot& online : report.online_characters()) {
     const ObjectId character{online.character()};
     if (slots_.try_emplace(character, Slot{online.ticket(), now}).second)
@@ -193,6 +202,7 @@ Instant SlotAllocator::poll(Instant now) {
       grant_slot(std::move(login), now);
   }
   propose_changes();
+  save_counted_version();
   return can_grant() ? now : now + query_interval;
 }
 
@@ -206,7 +216,7 @@ bool SlotAllocator::is_full() const {
 }
 
 bool SlotAllocator::has_free_slot() const {
-  return !is_full() && (get_limits().max_player_count() == 0 || uncounted_shards_.empty());
+  return !is_full() && (get_limits().max_player_count() == 0 || awaited_list_counts_.empty());
 }
 
 void SlotAllocator::follow_definition() {
@@ -214,9 +224,26 @@ void SlotAllocator::follow_definition() {
   if (ShardId{definition.shard()} != directory_shard) return;
   const bool has_slots_for_all = needs_slots_for_all(get_limits());
   if (has_slots_for_all || get_limits().max_character_count() > 1) start_loading();
-  if (std::exchange(had_slots_for_all_, has_slots_for_all) || !has_slots_for_all) return;
-  for (std::uint32_t shard = 0; shard < get_shard_count(definition); ++shard)
-    uncounted_shards_.insert(ShardId{shard});
+  if (!inherited_version_) inherited_version_ = has_slots_for_all ? definition.version() : 0;
+  if (!std::exchange(had_slots_for_all_, has_slots_for_all) && has_slots_for_all) start_count(1);
+}
+
+void SlotAllocator::start_count(int list_count) {
+  const std::uint32_t shard_count = get_shard_count(*authority_.get_metadata().definition);
+  for (std::uint32_t shard = 0; shard < shard_count; ++shard)
+    awaited_list_counts_[ShardId{shard}] = list_count;
+}
+
+// Call it after propose_changes, so that the counted slots precede the marker in the log.
+void SlotAllocator::save_counted_version() {
+  const std::uint64_t version = authority_.get_metadata().definition->version();
+  if (!needs_slots_for_all(get_limits()) || !awaited_list_counts_.empty() ||
+      std::exchange(counted_version_, version) == version) {
+    return;
+  }
+  proto::Record record;
+  write_slot(count_marker, version, *record.mutable_change_player_slots()->add_granted_slots());
+  proposer_.propose(std::move(record));
 }
 
 SlotAllocator::SlotMap::iterator SlotAllocator::find_conflict(
@@ -242,9 +269,16 @@ void SlotAllocator::start_loading() {
 
 void SlotAllocator::load_slots(Instant now) {
   const SharedIdMap<std::uint64_t>& saved = authority_.get_metadata().player_slots;
-  for (const ObjectId character : saved.collect_sorted_ids())
-    slots_.emplace_hint(slots_.end(), character,
-                        Slot{*saved.find(character), now + absent_client_timeout});
+  for (const ObjectId character : saved.collect_sorted_ids()) {
+    const std::uint64_t ticket = *saved.find(character);
+    if (character == count_marker) {
+      counted_version_ = ticket;
+    } else {
+      slots_.emplace_hint(slots_.end(), character, Slot{ticket, now + absent_client_timeout});
+    }
+  }
+  // The start of a shard's first list may have gone to the former leader.
+  if (counted_version_ < inherited_version_.value_or(0)) start_count(2);
   state_ = is_full() ? State::collecting : State::granting;
   collection_end_time_ = now + collection_duration;
   for (const auto& [source, report] : std::exchange(early_reports_, {}))

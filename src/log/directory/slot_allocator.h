@@ -54,6 +54,9 @@ class SlotAllocator {
   [[nodiscard]] bool has_free_slot() const;
   // Starts a count of the online characters if an edit has made slots necessary.
   void follow_definition();
+  // No login is admitted until each shard has ended `list_count` lists of its online characters.
+  void start_count(int list_count);
+  void save_counted_version();
   // Returns the oldest slot of a user that may have no further one, or the end.
   [[nodiscard]] SlotMap::iterator find_conflict(std::span<const ObjectId> characters);
   void admit_login(WaitingLogin login, const proto::AccountRequest::Admission& admission,
@@ -72,7 +75,10 @@ class SlotAllocator {
   State state_ = State::unused;
   Instant collection_end_time_;
   bool had_slots_for_all_ = true;  // By the previous definition that this leader has seen.
-  std::set<ShardId> uncounted_shards_;
+  // The version of the first definition that this leader has seen, or 0 if that needs no count.
+  std::optional<std::uint64_t> inherited_version_;
+  std::uint64_t counted_version_ = 0;           // Including an unsaved one.
+  std::map<ShardId, int> awaited_list_counts_;  // Only the shards that are not counted yet.
   std::vector<std::pair<ShardId, proto::SlotReport>> early_reports_;  // From before load_slots.
   SlotMap slots_;                          // Including the unsaved changes.
   std::set<ObjectId> changed_characters_;  // Since the last proposal.
