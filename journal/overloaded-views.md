@@ -37,3 +37,10 @@ and one leader was killed. Each of three runs had 2,700 to 3,600 switches, and n
 
 One run reported 48 missing objects; the five that it listed were 83 to 92 m away, within half a second, and 20 s after the last fault. Its bots lagged by 92 ms at p99, against 6 and 16 ms in the others.
 A client that acknowledges late counts as congested, which postpones the tiles beyond the near set, so lateness is the probable cause. The checker now says when a missing object arrives.
+
+The checker's rule is unchanged. It reports an object that a client lacks 1.25 s after it came into range, by the client's receipt times, so it does report a client that is
+that late. P23 requires that, and the history can't tell whether the client or its gateway caused the delay.
+
+The gateway did send current frames without an object in range. Congestion stopped a session's phase, so entries waited for up to four uncongested rounds, however long
+the congestion had lasted. In a unit test, the first frame after 4 s of congestion lacked an object at 90 m in 8 of 8 trials. A frame now has the entries once
+a discovery period has been postponed, and the count is 0 of 8. The run's history was not kept, so it is not confirmed that this caused its 48 reports.

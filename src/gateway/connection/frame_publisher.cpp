@@ -162,11 +162,18 @@ std::optional<FramePlan> FramePublisher::plan_frame(const Round& round, const Ob
   const bool is_congested = channel_.is_congested();
   if (!is_congested && channel_.has_bandwidth(now)) {
     if (round.type == Round::Type::early) early_slot_ = round.slot;
-    return make_frame_plan(context_.definition.get_policy(), round, view_phase_);
+    const ViewPolicy& policy = context_.definition.get_policy();
+    FramePlan plan = make_frame_plan(policy, round, view_phase_);
+    // Entries are overdue, and the client may be congested again before its phase selects them.
+    plan.has_tile_updates |=
+        round.new_slot_count > 0 && postponed_slot_count_ >= policy.discovery_period;
+    if (plan.has_tile_updates) postponed_slot_count_ = 0;
+    return plan;
   }
   if (round.type != Round::Type::complete) return std::nullopt;
   // The outer tiers are postponed and not skipped, so that no layer starves.
   view_phase_ -= round.new_slot_count;
+  postponed_slot_count_ += round.new_slot_count;
   if (is_congested && !private_view_.has_unsent_results(character)) return std::nullopt;
   return FramePlan{.has_near_set = !is_congested, .is_throttled = true};
 }

@@ -79,6 +79,7 @@ class FramePublisher {
   const Object* round_character_ = nullptr;  // From prepare_round until the end of that round.
   const Object* viewpoint_ = nullptr;  // Likewise: the character, or the one that it spectates.
   std::uint64_t view_phase_ = 0;       // Sessions of equal phase get outer tiers in the same slots.
+  std::uint64_t postponed_slot_count_ = 0;  // Since the latest planned tile updates.
   // The slot of the latest early round that has served the session.
   Slot early_slot_{};
   std::uint64_t sent_world_field_change_count_ = 0;

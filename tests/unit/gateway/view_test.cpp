@@ -312,6 +312,35 @@ TEST_F(ViewTest, ShowsExactStatesAfterCongestion) {
   }
 }
 
+// The iterations vary the slot in which the congestion starts.
+TEST_F(ViewTest, FirstFrameAfterCongestionHasTheObjectsThatEnteredDuringIt) {
+  constexpr std::uint64_t near_object_count = 16;
+  for (std::uint64_t index = 0; index < near_object_count; ++index)
+    get_log().add_object(proto::KIND_NPC_VEHICLE, make_pose(5, 5));
+  Player& player = log_in("ada");
+  Tick latest_tick{};
+  get_log().on_step = [&](Tick tick) {
+    latest_tick = tick;
+    rename_objects(near_object_count, tick);
+  };
+  for (int iteration = 0; iteration < 8; ++iteration) {
+    cluster_.run_for(2s + iteration * fake_slot_duration);
+    cluster_.get_network().block(*player.host, get_active_gateway(player));
+    cluster_.run_for(3s);
+    const ObjectId id = get_log().add_object(proto::KIND_NPC_VEHICLE, make_pose(0, 90));
+    cluster_.run_for(1s);
+    ASSERT_FALSE(player.updates.contains(id));
+    const Tick congested_tick = latest_tick;
+
+    cluster_.get_network().heal();
+
+    ASSERT_TRUE(cluster_.run_until(
+        [&] { return player.updates.at(ObjectId{1}).back().tick > congested_tick; }, 2s));
+    EXPECT_TRUE(player.updates.contains(id)) << "iteration " << iteration;
+  }
+  get_log().on_step = nullptr;
+}
+
 // The crowd passes through one point, so its tiles are split and merged again.
 TEST_F(ViewTest, ShowsExactStatesOfCrowdThatGathersAndDisperses) {
   std::mt19937 random(3);
