@@ -90,6 +90,7 @@ The [manual](../docs) describes the present.
 - [Gateways by area inside a shard](gateway-areas.md)
 - [Dividing the city among gateways](gateway-scale-out.md)
 - [Gateway threads](gateway-threads.md)
+- [Writer threads for frames](frame-writers.md)
 - [What a client costs a gateway](gateway-profile.md)
 - [Action notices](action-notices.md)
 - [When a gateway reads its players](player-reads.md)
