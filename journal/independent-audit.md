@@ -257,3 +257,35 @@ Four commits that changed tests were reviewed:
 | 65701954 | It raises the load of an expected failure. No test asserts that the former load of 3 ms now passes. |
 | 20f4b68c | Each loop still runs until its trigger has hit two or three times, and each sleep became its condition. |
 | c189999c | It exempts at most one takeover, for a heartbeat timeout, and adds a check. |
+
+## The features of 0.5.0, and its final check
+
+**Problem.** No check from outside had seen the login queue, levels, combat, notices, imports, erasures or a changed shard count. A model that wrote
+none of the product extended the [client audit](../tests/client_audit/README.md) from the manual and the `.proto` files.
+
+| Question | Options | Choice |
+|---|---|---|
+| How to see the order of admissions | The order of the first frames is not that of the grants, since a login with a slot may be slow. One slot makes both equal, but has no race between two logouts. | Two slots. At each login, the users that are online and its waiting predecessors must fit in them. |
+| How to see a pose that passes a surface | A second collision test would repeat the server's tolerances. | Each player has a closed room without thickness, so one comparison decides, also after missed frames. |
+| How to count a hit | Total damage hides a lost hit beside a repeated one. | Each attack has its own weapon, and `before_damage` saves a record with its id. |
+| What a restored city must equal | An export before the backup is not the cut. Stopping the nodes first leaves nothing in transit. | The main audit's replay, up to the indexes in the backup's manifest. The links between shards get a delay, so that the cut has loans, messages and sealed groups. |
+
+These defects were found before the final check, and each was fixed:
+
+| Finding | Needed |
+|---|---|
+| Pose reports passed through a floor. A body could creep to within 0.1 m of a wall, where the test of its feet no longer applied. | No fault. The first long run found it by chance, and the load now tries it on purpose. |
+| The first `apply` left visible placements in a shard far from their positions (P23). That had only been suspected. | Several shards |
+| A login that its client had abandoned at a cut-off gateway registered the account again after that user's erasure. | A partition of a gateway; 2 of 2 runs |
+| The same delayed requests gave a user its former position in the queue a second time. | The same; 1 of 2 runs |
+
+The fix of the last two drops the requests of a link that was silent for over 1 s. It does not cover a shorter stall.
+
+Four reports changed a check. The last three appeared only with six runs at once on five CPUs, where actions waited up to 42 s.
+
+| Report | Verdict | Change |
+|---|---|---|
+| 63 of 30,432 notices had a higher slot than the client's previous frame. | The manual was inexact: the client had not been sent the frame of the gateway's latest step. | Slots must not fall around a notice. |
+| An import had a group that no shard had sealed. | The replay looked for the seal in the root, which a repeated import may find deleted. The record was not kept, but 2 of the next 12 runs had such a repeat, and none had the report. | The replay keeps the epoch of each root's last seal. |
+| Actions ended as `RESULT_UNAVAILABLE` after over 20 s. | That is the documented timeout. | They violate only the 5 s limit. |
+| A first frame lacked nearby objects outside a fault. | The manual allows that for a silent shard, which starvation presumably caused. | With several shards it is a violation of timing, which still fails a full run. |
