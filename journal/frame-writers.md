@@ -42,11 +42,11 @@ The guess was that encryption and `send` were two thirds of a round. They were l
 
 ## Stalls
 
-**A killed gateway.** The survivor sends 500 first frames with 15 MB in two or three rounds. Without writers those rounds took 25 to 53 ms each, and the following ones 23 to 34.
+**A killed gateway.** The survivor sends 500 first frames with 15 MB in two or three rounds. Without writers those rounds took 29 to 53 ms each, and the following ones 23 to 34.
 It also started a thread for its 1,000 sessions, which gave half of them another first frame. The cells of the later sessions were requested only after the first of those rounds, so a gateway now
 sends its subscriptions before a round. Skipping the account lookup on one shard was tried and reverted: it set a character before the gateway knew the districts.
 
-**A paused node.** On a busy machine, the successors' catch-up steps caused 5 to 7 rounds in a row on each gateway, which delayed the next slot's round by 13 and 24 ms.
+**A paused node.** On a busy machine, the successors' catch-up steps caused seven rounds in a row on each gateway, which delayed the next slot's round by 13 and 24 ms.
 Rounds for late steps now get 30% of a slot, and further steps coalesce. The timeout of about 310 ms is most of that stall.
 
 ## Smaller changes
@@ -64,10 +64,10 @@ The run with 70.4 ms directly followed the build, had 10% more CPU time in every
 |---|---|
 | Subscriptions before a round; the limit on late rounds | See above. |
 | Frames without tile updates first | Computed: 0.8 ms of the p99 |
-| An early round only after 2 ms without a step | With 3,000 players, 0.9 early rounds per slot took 9% of the rounds' time for 4% of the frames. The p99 of `frame_wait` there was 19 to 20 ms before, and 10 after all changes. |
+| An early round only after 2 ms without a step | With 3,000 players, 0.9 early rounds per slot took 10% of the rounds' time for 4% of the frames. The p99 of `frame_wait` there was 19 to 20 ms before, and 10 after all changes. |
 | Rounds ordered by the objects near a character, not by the size of its view | Not timed alone |
 | A notice skips the other sessions without loading them | A notice took 0.8 ms among 1,000 sessions. Not timed afterwards. |
-| A further thread needs CPUs for its writers, unless a thread exceeds 85% of a CPU | `four_cores_2x` for 20 s had 135 ms with a second thread, and 100 without one, on different machines and commits. |
+| A further thread needs CPUs for its writers, unless a thread exceeds 85% of a CPU | `four_cores_2x` for 20 s had 135 ms with a second thread and huge pages, and 100 without either, on different machines and commits. |
 | A mass login starts a thread at 660 sessions | On separate machines with 1,000 sessions per gateway, the second thread started only under load. Not timed afterwards. |
 
 ## Results
