@@ -114,3 +114,7 @@ A throttled partition still filled its window of 8 steps, and late actions were 
 with a window of 4, 5.4 s without those records, and 4.2 s with both. With 750 ms it is 3.3 to 4.3 s; 12 seeds had 3.2 to 4.8 s before. Later changes of the leader raised that to 3.5 to 4.7 s.
 With one step between the two late ones instead of 3, it was 3.2 to 4.6 s, and with a window of 3 too, 3.3 to 4.2 s. That was rejected, because a payment then waited 5.7 s
 beside a node on a slow link. **So the slack is still small.**
+
+## Review
+
+A [later review](redesign-review.md#moves-between-gateways) found that the wait beside an overloaded standby kept clients on a failed gateway for over 5 s. It now ends 4 s after the last progress.
