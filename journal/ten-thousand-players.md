@@ -182,3 +182,23 @@ Its history ended 0.3 s behind the log, and its backup verified.
 
 **The load machines decided much of the tail.** With 1,000 bots, a machine's network tunnel takes a whole core, and steal then queues its frames:
 `gateway_to_client` had a p99 of 168 ms in run 21, and of 19 ms in run 23.
+
+## Smaller cities on the same kind of machines
+
+**Question.** What do 1,000 and 3,000 players need there, for the [sizing guide](../docs/operations/scaling.md)?
+
+Commit b23bba22 ran `one_shard_3x.toml` for 40 s with 4 gateways and 4 nodes, and a third of it with 2 of each, at 400 sessions per thread. The guide has the machines.
+The bots had 8 and 3 machines of 4 vCPUs. **All six runs are invalid by the bots' lag.** None lost a transaction or had a false takeover.
+
+| Run | Players; seed | Observer p99, ms | Lowest clock rate | Completeness | Login p99, s | Longest stall, ms | Switches | Servers' cores | Bots' lag p99, ms | Highest steal of a server |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 24 | 3,000; 9818 | 121 | 0.995 | 0.9988 | 1.4 | 708 | 831 | 6.8 | 5.7 | 21% |
+| 25 | 3,000; 9819 | 110 | 0.996 | 0.9988 | 1.5 | 326 | 3,226 | 7.0 | 2.001 | 23% |
+| 26 | 3,000; 9820 | 227 | 0.994 | 0.9976 | 3.3 | 913 | 2,904 | 7.9 | 55 | 23% |
+| 27 | 1,000; 9821 | 137 | 0.995 | 0.9992 | 0.7 | 337 | 1,580 | 2.6 | 3.3 | 32% |
+| 28 | 1,000; 9822 | 95 | 0.995 | 0.9996 | 0.5 | 161 | 62 | 2.3 | 3.0 | 21% |
+| 29 | 1,000; 9823 | 108 | 0.9897 | 0.9997 | 0.5 | 152 | 96 | 2.5 | 3.3 | 54% |
+
+## The release
+
+**Question.** Does the release hold 150 ms and the gates with 10,000 players in three consecutive runs, and 5 s under faults?
