@@ -185,7 +185,8 @@ INSTANTIATE_TEST_SUITE_P(Releases, DataDirectoryFixtureTest,
                          testing::Values(std::pair{"0.1.0", 0}, std::pair{"0.2.0", 0},
                                          std::pair{"0.2.0", 1}, std::pair{"0.3.0", 0},
                                          std::pair{"0.3.0", 1}, std::pair{"0.4.0", 0},
-                                         std::pair{"0.4.0", 1}));
+                                         std::pair{"0.4.0", 1}, std::pair{"0.5.0", 0},
+                                         std::pair{"0.5.0", 1}));
 
 class OperationsFixtureTest : public testing::TestWithParam<std::string> {
  protected:
@@ -278,7 +279,7 @@ TEST_P(OperationsFixtureTest, BackupRestoresTheRecordedStateAndHistory) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, OperationsFixtureTest,
-                         testing::Values("0.2.0", "0.3.0", "0.4.0"));
+                         testing::Values("0.2.0", "0.3.0", "0.4.0", "0.5.0"));
 
 // In entry 86 character 98 stores item 137, and in entry 148 character 99 takes it.
 TEST(MigrationTest, HistoryKeepsItsEntriesAndGainsTheWithdrawalsFromStashes) {
@@ -367,6 +368,17 @@ TEST(FixtureCoverageTest, SecondReleaseHasEachKindOfNewState) {
     proto::ServerState server_state;
     return server_state.ParseFromString(object.data().server_state()) &&
            server_state.fields_size() > 0 && server_state.script().timers_size() > 0;
+  }));
+}
+
+TEST(FixtureCoverageTest, FifthReleaseHasEachKindOfNewState) {
+  const proto::ShardState state = load_first_shard("0.5.0");
+
+  EXPECT_EQ(state.rules_version(), 5);
+  EXPECT_GT(state.asset_chunks_size(), 0);
+  EXPECT_GT(state.world_fields().ByteSizeLong(), 0);
+  EXPECT_TRUE(std::ranges::any_of(state.objects(), [](const proto::Object& object) {
+    return object.data().kind() == proto::KIND_RECORD;
   }));
 }
 

@@ -27,7 +27,8 @@ write_scenario() {
   if ((shard_count > 1)); then
     echo "world_directory = \"$source_directory/world\""
     echo "offline = { character_count = 10, items_per_character = 3 }"
-    sed "s/^deployment = {/& shard_count = $shard_count,/" "$source_directory/scenario.toml"
+    sed -e "s/^deployment = {/& shard_count = $shard_count,/" \
+      -e "s/^city = {/& level_triangle_count = 1000,/" "$source_directory/scenario.toml"
   else
     cat "$source_directory/scenario.toml"
   fi > scenario.toml
@@ -40,7 +41,10 @@ record_operations() {
   console_pid=$!
   "$nimbara" join-token lost-machine city > /dev/null
   "$nimbara" revoke lost-machine city
-  sleep 6
+  "$nimbara" import city "$source_directory/characters.csv"
+  sleep 3
+  "$nimbara" staff erase erased city
+  sleep 3
   "$nimbara" backup city -o fixture/city.backup
   kill -TERM "$console_pid"
 }
