@@ -289,3 +289,7 @@ Four reports changed a check. The last three appeared only with six runs at once
 | An import had a group that no shard had sealed. | The replay looked for the seal in the root, which a repeated import may find deleted. The record was not kept, but 2 of the next 12 runs had such a repeat, and none had the report. | The replay keeps the epoch of each root's last seal. |
 | Actions ended as `RESULT_UNAVAILABLE` after over 20 s. | That is the documented timeout. | They violate only the 5 s limit. |
 | A first frame lacked nearby objects outside a fault. | The manual allows that for a silent shard, which starvation presumably caused. | With several shards it is a violation of timing, which still fails a full run. |
+
+One run changed the schedule of the faults. In it, 41 actions exceeded the 5 s limit, and the longest waited 12.8 s. The 16 players' first waits above 10 s were all queries of one type, which
+followed an edit that migrates it, and spanned both a paused shard and a restart of every process. The limit is promised for one failure, so
+each fault now starts only once the previous one's backlog has its results, as in the main audit. The same outages then passed twice in one run.
