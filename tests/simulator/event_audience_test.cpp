@@ -30,6 +30,8 @@ constexpr const char* script_source = R"(
   end))";
 constexpr std::array step_sequences{"j", "j", "l", "jc", "cl", "lc",  "jcl", "c", "c", "c", "c",
                                     "c", "t", "t", "ta", "ta", "tat", "a",   "a", "w", "b", "p"};
+// Few of step_sequences teleport twice between two frames.
+constexpr std::array teleport_sequences{"tat", "tat", "ta", "a"};
 
 proto::CreateWorld make_world(std::size_t shard_count) {
   WorldBuilder builder(4'096);
@@ -57,8 +59,12 @@ struct Outcomes {
 
 class EventRun {
  public:
-  EventRun(std::uint64_t seed, bool has_faults)
-      : seed_(seed), has_faults_(has_faults), shard_count_(std::size_t{1} << seed % 3) {}
+  EventRun(std::uint64_t seed, bool has_faults,
+           std::span<const char* const> sequences = step_sequences)
+      : seed_(seed),
+        has_faults_(has_faults),
+        sequences_(sequences),
+        shard_count_(std::size_t{1} << seed % 3) {}
 
   void run_and_check(Outcomes& outcomes) {
     for (const proto::Object& object : world_.objects()) city_.add_player(ObjectId{object.id()});
@@ -106,7 +112,7 @@ class EventRun {
       const SimulatedCity::Player& actor = city_.players[actor_index];
       const std::size_t channel = draw_index(2);
       const std::size_t site = draw_index(4);
-      const char* steps = step_sequences[draw_index(step_sequences.size())];
+      const char* steps = sequences_[draw_index(sequences_.size())];
       const proto::Action action = make_action(
           {}, fmt::format("script {{ name: 'run_steps' arguments {{ table {{"
                           " fields {{ name: 'channel' value {{ text: 'channel{}' }} }}"
@@ -204,6 +210,7 @@ class EventRun {
 
   std::uint64_t seed_;
   bool has_faults_;
+  std::span<const char* const> sequences_;
   std::size_t shard_count_;
   proto::CreateWorld world_ = make_world(shard_count_);
   SimulatedCity city_{seed_, world_,
@@ -244,10 +251,12 @@ TEST_P(PlantedEventBugTest, CausesASilentLoss) {
   if (!can_plant_bugs) GTEST_SKIP() << "the build has no planted bugs";
   const raft::PlantedBugScope bug(GetParam());
   const auto has_loss = testing::Contains(testing::HasSubstr("silently loses"));
+  std::span<const char* const> sequences = step_sequences;
+  if (is_bug_planted("path_omits_teleport")) sequences = teleport_sequences;
   Outcomes outcomes;
   for (std::uint64_t seed = 1; seed <= 200 && !testing::Value(outcomes.violations, has_loss);
        ++seed)
-    EventRun(seed, /*has_faults=*/true).run_and_check(outcomes);
+    EventRun(seed, /*has_faults=*/true, sequences).run_and_check(outcomes);
   EXPECT_THAT(outcomes.violations, has_loss);
 }
 
