@@ -155,7 +155,8 @@ void ViewAudit::update_current_times(const Frame& previous, const Frame& frame, 
 
 std::string ViewAudit::check_removals(const Frame& previous, const Frame& frame, ObjectId character,
                                       const CurrentTimes& times) const {
-  if (frame.is_reset) return "";
+  // With several shards, a first frame lacks the objects of those that its gateway does not reach.
+  if (frame.is_reset && logs_.size() > 1) return "";
   const auto list_versions_since_shown = [&](ObjectId id) {
     const Tick tick = previous.ticks.at(id);
     auto versions =
