@@ -1,5 +1,7 @@
 // A saturated feed, paused subscribers, congested clients and constant switches may delay a view
 // or a private state. No frame with a recent index may be wrong, and all clients must converge.
+#include <ranges>
+
 #include "operations/launcher/world_division.h"
 #include "protocol/codec/conversions.h"
 #include "tests/simulator/scripted_city.h"
@@ -47,13 +49,8 @@ TEST(PausedSubscriberTest, GetsNewCellsAlthoughEveryReplayOverflows) {
 
 class OverloadedRun {
  public:
-  OverloadedRun(std::uint64_t seed, std::size_t shard_count)
-      : city_(seed, make_world(seed, shard_count),
-              {.node_count = shard_count + 2,
-               .gateway_count = 3,
-               .are_gateways_advertised = seed % 2 == 0,
-               .are_views_audited = true,
-               .max_gateway_thread_count = 1 + seed % 3}) {
+  OverloadedRun(std::uint64_t seed, std::size_t shard_count, const CityOptions& options)
+      : city_(seed, make_world(seed, shard_count), options) {
     limit_feed_queues(city_, /*max_byte_count=*/256U << (seed % 5));
     for (const ObjectId character : characters_) {
       city_.add_player(character);
@@ -73,6 +70,22 @@ class OverloadedRun {
       if (draw_index(8) == 0) inject_overload();
       city_.cluster.run_for(10ms);
     }
+  }
+
+  // Three quarters of the players log out, and return under overload while a thread stops.
+  void run_thread_count_cycle() {
+    city_.cluster.run_for(3s);
+    const auto visitors = std::views::drop(city_.players, player_count / 4);
+    for (const SimulatedCity::Player& player : visitors)
+      player.host->post([&process = player.get_process()] { process.log_out(); });
+    city_.cluster.run_for(26s);  // run_overload starts 3 s later, and the reduction after 30 s.
+    for (const SimulatedCity::Player& player : visitors) {
+      const Instant time = get_scheduler().get_time() + get_scheduler().draw_duration(5s, 11s);
+      get_scheduler().schedule(time, [&player] {
+        player.host->post([&process = player.get_process()] { process.log_in(); });
+      });
+    }
+    run_overload();
   }
 
   [[nodiscard]] std::vector<std::string> drain_and_check() {
@@ -243,7 +256,12 @@ TEST_P(OverloadedFeedTest, ViewsAndPrivateStatesAreOnlyLate) {
   std::size_t pause_count = 0;
   std::size_t switch_count = 0;
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    OverloadedRun run(seed, /*shard_count=*/GetParam());
+    OverloadedRun run(seed, /*shard_count=*/GetParam(),
+                      {.node_count = GetParam() + 2,
+                       .gateway_count = 3,
+                       .are_gateways_advertised = seed % 2 == 0,
+                       .are_views_audited = true,
+                       .max_gateway_thread_count = 1 + seed % 3});
     const LogCapture log;
     run.run_overload();
     EXPECT_THAT(run.drain_and_check(), testing::IsEmpty()) << "seed " << seed;
@@ -253,6 +271,34 @@ TEST_P(OverloadedFeedTest, ViewsAndPrivateStatesAreOnlyLate) {
   EXPECT_GE(pause_count, 5 * seed_count);
   EXPECT_GE(switch_count, player_count * seed_count);
   RecordProperty("pause_count", pause_count);
+  RecordProperty("switch_count", switch_count);
+}
+
+TEST_P(OverloadedFeedTest, ThreadCountChangesOnlyDelayViews) {
+  const std::uint64_t first_seed = read_environment_number("NIMBARA_FIRST_SEED", 1);
+  const std::uint64_t seed_count = read_environment_number("NIMBARA_OVERLOAD_SEED_COUNT", 1);
+  std::size_t change_count = 0;
+  std::size_t reduction_count = 0;
+  std::size_t switch_count = 0;
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    OverloadedRun run(seed, /*shard_count=*/GetParam(),
+                      {.node_count = GetParam() + 2,
+                       .gateway_count = 2 - seed % 2,
+                       .are_views_audited = true,
+                       .max_gateway_thread_count = 6,
+                       .sessions_per_thread = 5});
+    const LogCapture log;
+    run.run_thread_count_cycle();
+    EXPECT_THAT(run.drain_and_check(), testing::IsEmpty()) << "seed " << seed;
+    change_count += log.count_text("changing from");
+    for (int count = 1; count < 6; ++count)
+      reduction_count += log.count_text(fmt::format("from {} to {} threads", count + 1, count));
+    switch_count += run.get_switch_count();
+  }
+  EXPECT_GE(change_count, 3 * seed_count);
+  EXPECT_GE(reduction_count, (seed_count + 1) / 2);
+  RecordProperty("change_count", change_count);
+  RecordProperty("reduction_count", reduction_count);
   RecordProperty("switch_count", switch_count);
 }
 
