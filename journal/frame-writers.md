@@ -100,12 +100,12 @@ The other scenarios ran only at d2724bdc:
 | `plaza_5000`; 9712 | 194, invalid | 2,657; 2,171 | The thread counts changed 6 times. The completeness was 0.975, and the bots' decode lag 375 ms. |
 
 The plaza saturates the machine during each round. Short runs had 110 ms with huge pages and no further thread, and 482 and 568 ms on a host that withheld CPU time, where every gateway started one.
-Whether a thread's start causes those collapses or only accompanies them is not known.
+Whether a thread's start causes those collapses or only accompanies them is not known. [At a small size](overloaded-views.md#changes-of-the-thread-count), forced threads lowered the completeness by delaying frames.
 
 ## What remains
 
 With 3,000 players a client costs 61 to 67 µs per slot, against a floor of 36. The gateway's own code is 44% of that, the kernel 31%, and OpenSSL about 11%. No function of the gateway exceeds 3.2%.
-The required 1,500 µs would leave a gateway 39 µs.
+The required 1,500 µs would leave a gateway 39 µs. See also the [review of the redesign](redesign-review.md).
 
 | Idea | State |
 |---|---|
