@@ -202,3 +202,30 @@ The bots had 8 and 3 machines of 4 vCPUs. **All six runs are invalid by the bots
 ## The release
 
 **Question.** Does the release hold 150 ms and the gates with 10,000 players in three consecutive runs, and 5 s under faults?
+
+**No: it meets the stalls, but misses the completeness in every run, and the latency, the clock rate and the login in one of three each.** Commit 41d40fe2 ran as in run 23, on new machines: 144 vCPUs for the
+servers, 4 more for run 30's console and backup, and 25 load machines, chosen from 37. The load lasted 40 s, and 70 s in run 30. **All four runs are invalid by the bots' lag.** None lost a
+transaction or had a false takeover. 30,000 players were therefore not tried.
+
+| Run; seed | Observer p99, ms | Moves' median; p99, ms | `commit` p99, ms | Lowest clock rate | Completeness | Login p99, s | Longest stall, ms | Switches | Servers' cores | Bots' lag p99, ms | Highest steal of a server |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 30, faults; 9824 | 328 | 78; 295 | 58 | 0.9901 | 0.9916 | 7.2 | 1,468 | 14,275 | | 3.6 | 34% |
+| 31; 9825 | 159 | 72; 134 | 19 | 0.994 | 0.9963 | 5.006 | 610 | 4,410 | 18.9 | 6.7 | 41% |
+| 32; 9826 | 120 | 67; 117 | 23 | 0.981 | 0.9963 | 3.7 | 526 | 4,167 | 19.3 | 2.8 | 34% |
+| 33; 9827 | 125 | 71; 125 | 26 | 0.992 | 0.9963 | 3.1 | 367 | 6,427 | 19.0 | 3.7 | 29% |
+
+Run 31's worst class was `mount`, with 354 samples. Run 30's leader lost about 40% of its CPU time during the logins, and the leadership then moved. That run has 2,006
+violations of P8; the five that the report prints are logins, and no stall during the load reached 1.5 s. Its history ended 0.1 s behind the log, and its backup verified.
+
+| Fault of run 30 | Longest stall, ms | Of the players that it did not touch |
+|---|---|---|
+| A machine with 2 nodes paused for 5 s | 963 | 880 |
+| 2 of 12 nodes killed | 805 | 694 |
+| 50 ms of delay on a gateway for 6 s, and 5 s later the power loss of another | 1,006 | 890 |
+| Power loss of the leader | 1,392 | |
+
+A takeover still stalls untouched players for far more than the 250 ms that are required.
+
+**The missing 0.37% of view updates were not traced.** The checker found no object that was absent for 1 s, so they are steps that a client skipped or got late. The candidates are
+steps that arrive together and share a frame, and the switches. The figure was the same in three runs whose switches differed by half, which speaks against the switches.
+A count of misses by tier and by gateway would decide it.
