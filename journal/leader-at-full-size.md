@@ -22,7 +22,7 @@ The first three were measured together, in runs 12 and 13. Machines differ betwe
 | Change | Reason | Effect |
 |---|---|---|
 | Lookups are prefetched in passes: index, object and location, block, row | Each pass overlaps its misses | Apply uses 0.52 core. Row lookups, with the prefetching, fell from 676 to 274 samples per 5 s. |
-| A checkpoint copies one slice per 3 ms, and the store flags what changes meanwhile. The capture copies those objects and the motion columns; a background thread computes the poses. | The capture wrote back and copied every object | In run 12, with three checkpoints, every slot was applied within 40 ms of its start. |
+| A checkpoint copies one slice per 3 ms, and the store flags what changes meanwhile. The capture copies those objects and the motion columns; a background thread computes the poses. | The capture wrote back and copied every object | In run 12, checkpoints included, every slot was applied within 40 ms of its start. |
 | A poll applies for about 3 ms | A replica neither replicates nor acknowledges while it applies | `commit` has a median of 7 to 8 ms, and a p99 of 18 to 20. |
 | The parts of a large crowd go to nodes with few players | They weigh little, so one node had six of them, and half a core | A slot's last step was proposed after a median of 4.8 ms in run 19, against 13.0 and 12.6 in runs 17 and 18. In run 21, where slow nodes had lost their players, it was 10.4. |
 | A takeover scans without computing poses, and prefetches | One of 56,000 objects stopped the leader of run 18 for 390 ms | On a busy machine, once, for about 90,000 objects: 66 to 29 ms for the record, 46 to 19 for the live index, and 85 to 45 for the grants |

@@ -13,16 +13,16 @@ set key top left Left reverse
 set style line 1 linecolor "#0072b2" pointtype 6 pointsize 1.4 linewidth 2
 set style line 2 linecolor "#555555" dashtype 2
 
-set title "Observer p99 of the worst class, ms"
+set title "Observer p99 of each run, ms"
 set yrange [0:*]
 set offsets 0, 0, graph 0.25, 0
-plot "runs.dat" using 1:2 with points linestyle 1 title "One run", \
+plot "runs.dat" using 1:2 with points linestyle 1 notitle, \
   150 linestyle 2 title "Required at 10,000"
 
 set title "Missed view updates, %"
-plot "runs.dat" using 1:(100 * (1 - $3)) with points linestyle 1 title "One run", \
+plot "runs.dat" using 1:(100 * (1 - $3)) with points linestyle 1 notitle, \
   0.1 linestyle 2 title "Limit"
 
 set title "Server cores per 1,000 players"
-plot "runs.dat" using 1:($4 / $1 * 1000) with points linestyle 1 title "One run"
+plot "runs.dat" using 1:($4 / $1 * 1000) with points linestyle 1 notitle
 unset multiplot
