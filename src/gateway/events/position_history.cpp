@@ -69,7 +69,10 @@ AudienceRelation PositionHistory::find_trail_relation(const EventWindow::Entry& 
                     ShardId{entry.event.shard()}};
   };
   // The margin includes a stay in the event's shard that another shard's clock puts too early.
-  const SaveTime start_time = make_save_time(-max_clock_offset_us);
+  SaveTime start_time = make_save_time(-max_clock_offset_us);
+  // An event's age includes its commit, during which a trail lacks the moves of its record. Only a
+  // trail that is requested after the event's receipt has them.
+  start_time.time += std::chrono::milliseconds{entry.event.age_ms()};
   if (!trails_.has_trail(character, start_time)) {
     if (!awaited_time_ || start_time.world_time_us < awaited_time_->world_time_us)
       awaited_time_ = start_time;

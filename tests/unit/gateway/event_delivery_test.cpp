@@ -411,6 +411,22 @@ TEST_F(EventDeliveryTest, StationaryListenerNeedsNoTrailForADelayedEvent) {
   EXPECT_EQ(frame_.events_size(), 1);
 }
 
+TEST_F(EventDeliveryTest, TrailFromBeforeTheCommitOfAnEventDoesNotDecideIt) {
+  move_character(40'960);
+  read_frame(delivery_);
+  now_ += 5s;
+  add_events({{1, nearby}}, /*age=*/3s);
+  EXPECT_THAT(read_frame(delivery_), IsEmpty());  // Fetches a trail.
+
+  // A record that was stamped before that request teleports the listener to its event.
+  now_ -= 50ms;
+  move_character(0);
+  now_ += 250ms;
+  add_events({{2, nearby}}, /*age=*/250ms);
+
+  EXPECT_THAT(read_frame(delivery_), ElementsAre(2));
+}
+
 TEST_F(EventDeliveryTest, EventWaitsForTheLateFeedOfTheListener) {
   read_frame(delivery_);
   confirm_copy(ShardId{1});
