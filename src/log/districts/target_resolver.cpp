@@ -146,8 +146,7 @@ void TargetResolver::handle_request(SessionId requester, const proto::TargetRequ
 void TargetResolver::handle_query(proto::TargetQuery query) {
   if (!may_be_created(ObjectId{query.request().target()})) return route_query(std::move(query));
   if (deferred_queries_.size() == max_deferred_query_count) return;
-  deferred_queries_.push_back(
-      {applied_record_count_ + proposer_.get_unapplied_record_count(), std::move(query)});
+  deferred_queries_.push_back({get_proposed_record_count(), std::move(query)});
 }
 
 void TargetResolver::handle_applied() {
@@ -157,6 +156,22 @@ void TargetResolver::handle_applied() {
        deferred_queries_.pop_front()) {
     route_query(std::move(deferred_queries_.front().query));
   }
+  for (; !unconfirmed_refusals_.empty() &&
+         unconfirmed_refusals_.front().due_record_count <= applied_record_count_;
+       unconfirmed_refusals_.pop_front()) {
+    deliver_resolution(unconfirmed_refusals_.front().resolution);
+  }
+  request_confirmation();
+}
+
+void TargetResolver::request_confirmation() {
+  if (unconfirmed_refusals_.empty() ||
+      unconfirmed_refusals_.front().due_record_count <= get_proposed_record_count()) {
+    return;
+  }
+  proto::Record record;
+  record.mutable_read_barrier();
+  proposer_.propose(std::move(record));
 }
 
 bool TargetResolver::may_be_created(ObjectId id) const {
@@ -316,7 +331,13 @@ void TargetResolver::send_reply(const proto::TargetQuery& query, proto::TargetRe
   } else if (status == proto::TargetReply::STATUS_FOUND) {  // In the key directory.
     reply.set_kind(proto::KIND_PLAYER_CHARACTER);
   }
-  deliver_resolution(resolution);
+  if (status == proto::TargetReply::STATUS_FOUND ||
+      resolution.shard() == authority_.get_metadata().definition->shard()) {
+    return deliver_resolution(resolution);
+  }
+  if (unconfirmed_refusals_.size() == max_deferred_query_count) return;
+  unconfirmed_refusals_.push_back({get_proposed_record_count() + 1, std::move(resolution)});
+  request_confirmation();
 }
 
 void TargetResolver::send_query(ShardId shard, const proto::TargetQuery& query) {

@@ -16,7 +16,7 @@ namespace nimbara::shard {
 class TargetResolver {
  public:
   TargetResolver(const Authority& authority, SessionTable& sessions, DormantWaker& waker,
-                 const InputRouter& router, ShardLinks& links, const RecordProposer& proposer)
+                 const InputRouter& router, ShardLinks& links, RecordProposer& proposer)
       : authority_(authority),
         sessions_(sessions),
         waker_(waker),
@@ -37,6 +37,18 @@ class TargetResolver {
     proto::TargetQuery query;
   };
 
+  // A deposed leader has an old state, and the node of another shard can't tell that it is deposed.
+  // So a refusal for such a node waits until a record that was proposed after it is applied.
+  struct UnconfirmedRefusal {
+    std::uint64_t due_record_count = 0;
+    proto::TargetResolution resolution;
+  };
+
+  [[nodiscard]] std::uint64_t get_proposed_record_count() const {
+    return applied_record_count_ + proposer_.get_unapplied_record_count();
+  }
+  // Proposes a read barrier if the oldest refusal has no record to wait for.
+  void request_confirmation();
   // Returns whether a proposed batch may create the object.
   [[nodiscard]] bool may_be_created(ObjectId id) const;
   void route_query(proto::TargetQuery query);
@@ -57,8 +69,9 @@ class TargetResolver {
   DormantWaker& waker_;
   const InputRouter& router_;
   ShardLinks& links_;
-  const RecordProposer& proposer_;
+  RecordProposer& proposer_;
   std::deque<DeferredQuery> deferred_queries_;
+  std::deque<UnconfirmedRefusal> unconfirmed_refusals_;
   std::uint64_t applied_record_count_ = 0;
 };
 

@@ -245,6 +245,28 @@ TEST_F(BorderTest, ARiderMountsTheEndOfAGroupOfTheMaximumWidth) {
   EXPECT_EQ(run_action(rider, tail, "mount {}"), proto::RESULT_OK);
 }
 
+TEST_F(BorderTest, ALeaderWithoutAMajorityRefusesNoRemoteTarget) {
+  const ObjectId actor = add_character(1, make_pose(1500, 500));
+  const ObjectId target = add_character(0, make_pose(500, 500));
+  start_city();
+  ASSERT_EQ(run_action(actor, target, "grapple {}"), proto::RESULT_OUT_OF_RANGE);
+  const Replica& isolated = *find_leader(0);
+  const auto get_term = [](const Replica& replica) {
+    return replica.host->get_process<ReplicaProcess>()->get_raft_status().term;
+  };
+  const Term isolated_term = get_term(isolated);
+  for (const Replica& follower : replicas) {
+    if (follower.shard != 0 || &follower == &isolated) continue;
+    cluster.get_network().block(*isolated.host, *follower.host);
+    cluster.get_network().block(*follower.host, *isolated.host);
+  }
+
+  EXPECT_EQ(run_action(actor, target, "grapple {}"), proto::RESULT_OUT_OF_RANGE);
+
+  ASSERT_NE(find_leader(0), nullptr);
+  EXPECT_GT(get_term(*find_leader(0)), isolated_term) << "the isolated leader has answered";
+}
+
 TEST_F(BorderTest, ARemoteTargetIsFoundOutOfRangeOrMissing) {
   const ObjectId payer = add_character(1, make_pose(1500, 500));
   const ObjectId payee = add_character(0, make_pose(500, 1500));
