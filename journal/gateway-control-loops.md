@@ -117,4 +117,4 @@ beside a node on a slow link. **So the slack is still small.**
 
 ## Review
 
-A [later review](redesign-review.md#moves-between-gateways) found that the wait beside an overloaded standby kept clients on a failed gateway for over 5 s. It now ends 4 s after the last progress.
+A [later review](redesign-review.md) found that the wait beside an overloaded standby kept clients on a failed gateway for over 5 s. It now ends 4 s after the last progress.
