@@ -293,3 +293,29 @@ Four reports changed a check. The last three appeared only with six runs at once
 One run changed the schedule of the faults. In it, 41 actions exceeded the 5 s limit, and the longest waited 12.8 s. The 16 players' first waits above 10 s were all queries of one type, which
 followed an edit that migrates it, and spanned both a paused shard and a restart of every process. The limit is promised for one failure, so
 each fault now starts only once the previous one's backlog has its results, as in the main audit. The same outages then passed twice in one run.
+
+### The final runs
+
+These are all the runs, on a machine with 32 CPUs and a load average of 37 to 54. The first four ran at once on 20 of those CPUs, and the next two
+repeated the client audits with fewer players. The last two followed two further fixes, of event trails and of refusals across shards.
+
+| Commit | Audit, seed | Shards | Players | Faults | Checked | Violations |
+|---|---|---|---|---|---|---|
+| 6f1da631 | Long, 53 | 1 | 40 | 42 | 21.5M view updates, 91 checkpoints | None; the longest input waited 1.6 s. |
+| 6f1da631 | Long, 54 | 4 | 40 | 48 | 4.1M view updates, 336 checkpoints | One event gap without a cause; the longest input waited 3.3 s. |
+| 6f1da631 | Client, 51 | 1, 4, 2, 4 | 36 | 28 | 32,122 actions, 17,372 pages, 4.2M states | 54 long waits, 1,128 stale objects |
+| 6f1da631 | Client with notices, 52 | 4, 1 | 36 | 22 | 19,328 actions, 10,178 pages, 4.6M states | 84 long waits |
+| 6f1da631 | Client, 51 | 1, 4 | 24 | 19 | 13,152 actions, 5,809 pages, 1.0M states | 34 long waits |
+| 6f1da631 | Client with notices, 52 | 4, 1 | 24 | 19 | 13,926 actions, 6,155 pages, 1.3M states | None |
+| 4eeb242b | Client, 62 | 1, 4 | 18 | 7 | 3,591 actions, 1,192 pages | None |
+| 4eeb242b | Client with notices, 61 | 4, 1 | 18 | 7 | 3,796 actions, 1,288 pages | None |
+
+**No run lost data or gave a wrong answer, but four of the eight failed on timing.** The client audits had 2,012 logins, most of them queued, and 8 restores, and
+each detected all of its corruptions. No check was changed for these reports:
+
+| Report | What is known |
+|---|---|
+| Waits of up to 8.0 s beyond a 6 s pause of a whole shard, in three runs | The edit before that fault migrates the queried types, and queries wait for a migration. Why it takes that long after the pause was not traced. |
+| 28 other waits of 5.0 to 6.8 s, on four shards with 36 players | They did not recur with 24 players. Not traced. |
+| Stale objects | The printed ones are from 3 s without a fault, in which the sampled clients got almost no frame from either gateway. The recorder also runs every link's proxy, so its starvation would explain that. Not proven. |
+| The event gap | It came 83 ms after a gateway switch, for a login that had seen replicas fail. The check accepts such a gap only in the frame of the switch. |
