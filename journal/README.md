@@ -13,7 +13,7 @@ The [manual](../docs) describes the present.
 - [The baseline, and the goals that it misses](baseline.md)
 - [Comparing with Colyseus and Valkey](peer-comparison.md)
 - [The starting point for the speed work](starting-figures.md)
-- [Figures after the redesign of rows, feed and views](speed-figures.md)
+- [Figures of each release](speed-figures.md)
 - [The festival, measured against the baseline](festival-figures.md)
 - [Steering, plazas and slow machines](harder-loads.md)
 - [Phase of the ticks, source of the feed, encoding of rows](trade-offs.md)
