@@ -266,3 +266,60 @@ Colyseus saves nothing, while Nimbara's figures include three synced replicas. A
 load generators lagged by 10.9 ms (Colyseus) and 1.0 ms (Nimbara) at p99, which favours Nimbara by more than that
 ratio's margin. Much of the throughput ratio is event size: 2.9 bytes against 32. Each event changes a velocity, but
 no heading. The limit is the leader's one thread.
+
+## Release 0.5.0
+
+Each run is `nimbara bench` on an otherwise idle 32-vCPU EPYC VM, without a warmup. No run was left out, and none had a false takeover.
+Times are in ms. The stages are `step`, `commit`, `frame_wait` and `frame_round`. The faults are a killed, a paused and a reclaimed node,
+a killed leader and a killed gateway; the reclaim's window includes the leader's kill. A dash is a metric that the version lacks.
+
+### The festival of three versions
+
+The tag `baseline` (f90bbd4), 0.4.0 (ab4cb45) and 6f1da631 ran in that order for each seed. Only 6f1da631 has TLS.
+[frame-writers.md](frame-writers.md#results) has a comparison with TLS on both sides.
+
+| Run; seed | Verdict | Observer p99: steady; all samples; moves | Buy, give, trade, door | Cores; MiB | Stage p99s | Downlink, kB/s: plaza mean; maximum | Login p99 | Clock rate | Completeness | Saved, M/s | Bots' lag; decode lag | Unaffected stall | Stalls of the faults |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| f90bbd4; 9904 | Pass | 68.14; -; 67.43 | 67.1, 67.9, 66.5, 68.1 | 2.103; 606.9 | 3.6; 9.74; 14.4; 11.1 | 65.7; 87.4 | 384.8 | 0.9955 | 0.999998 | 1.06 | 0.817; - | 172 | 115, 421, 226, 226, 194 |
+| f90bbd4; 9905 | Pass | 69.18; -; 67.79 | 68.6, 67.6, 67.1, 68.2 | 2.09; 606 | 3.92; 9.74; 14.4; 11.1 | 65.2; 85.7 | 430 | 0.9951 | 0.999995 | 1.06 | 0.864; - | 182 | 98.1, 469, 179, 179, 138 |
+| f90bbd4; 9906 | Pass | 67.35; -; 66.62 | 66.1, 66.5, 66.3, 67.2 | 2.028; 605 | 3.6; 9.33; 13.2; 10.6 | 64.8; 85.6 | 372.5 | 0.9952 | 0.999997 | 1.06 | 0.762; - | 117 | 114, 463, 195, 195, 174 |
+| ab4cb45; 9904 | Pass | 62.45; 63.48; 60.41 | 60.1, 59.7, 59.5, 59.5 | 2.101; 695.7 | 2.14; 4.28; 4.28; 11.1 | 32; 48 | 457.9 | 0.9958 | 0.999993 | 1.06 | 0.185; 3.5 | 130 | 71.3, 390, 82.4, 78, 150 |
+| ab4cb45; 9905 | Pass | 61.22; 121; 60.43 | 59.4, 59.8, 59.6, 59.9 | 2.037; 670 | 2.54; 4.1; 3.76; 11.6 | 31.8; 46.4 | 424 | 0.9956 | 0.999994 | 1.06 | 0.179; 3.3 | 113 | 95.4, 407, 79.3, 78.3, 155 |
+| ab4cb45; 9906 | Pass | 60.26; 60.73; 59.92 | 59.3, 59.5, 59.3, 59.5 | 2.045; 679 | 2.14; 3.92; 4.87; 11.1 | 31.5; 46.7 | 412.9 | 0.9958 | 0.999989 | 1.06 | 0.183; 3.03 | 123 | 70.7, 383, 66.2, 68.1, 166 |
+| 6f1da631; 9904 | Pass | 67.5; 79.6; 67.69 | 62.2, 62.2, 62.3, 62.9 | 1.994; 723.5 | 2.54; 4.47; 3.92; 22.2 | 50; 70.3 | 670.4 | 0.9958 | 0.999984 | 1.06 | 0.623; 7.26 | 121 | 123, 315, 101, 101, 279 |
+| 6f1da631; 9905 | Pass | 68.09; 68.35; 66.05 | 60.4, 61.1, 60.9, 61.7 | 1.829; 717 | 2.44; 3.76; 2.54; 20.3 | 50.3; 70.3 | 629.5 | 0.9957 | 0.999991 | 1.06 | 0.62; 5.8 | 111 | 108, 378, 117, 117, 238 |
+| 6f1da631; 9906 | Pass | 67.91; 98.73; 67.01 | 61.6, 63, 62.4, 62.9 | 1.982; 728.4 | 2.14; 4.1; 2.54; 20.3 | 49.7; 69.2 | 674.9 | 0.9958 | 0.999987 | 1.06 | 0.626; 6.28 | 163 | 106, 383, 102, 102, 253 |
+
+### Harder loads at 6f1da631
+
+These ran on the same VM, after the festival of each seed.
+
+| Run; seed | Verdict | Observer p99: steady; all samples; moves | Buy, give, trade, door | Cores; MiB | Stage p99s | Downlink, kB/s: plaza mean; maximum | Login p99 | Clock rate | Completeness | Saved, M/s | Bots' lag; decode lag | Unaffected stall | Stalls of the faults |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `one_shard_3x`; 9904 | Pass | 88.42; 88.42; 88.9 | 80, 82.4, 78.4, 80.5 | 7.263; 1827 | 3.6; 8.19; 10.6; 24.2 | 77.9; 106 | 2153 | 0.9955 | 0.999774 | 3.18 | 0.64; 3.6 | 144 |  |
+| `one_shard_3x`; 9905 | Pass | 73.24; 73.24; 71.85 | 70.7, 71.3, 70.8, 71 | 6.179; 1825 | 2.9; 7.19; 10.2; 21.2 | 76.9; 105 | 2029 | 0.9958 | 0.999887 | 3.18 | 0.625; 2.99 | 118 |  |
+| `one_shard_3x`; 9906 | Pass | 76.44; 76.44; 73.94 | 72.4, 73.5, 72.6, 73.4 | 6.784; 1826 | 3.16; 7.51; 10.2; 21.2 | 77.3; 104 | 2037 | 0.9957 | 0.999874 | 3.18 | 0.638; 3.65 | 123 |  |
+| `plaza_5000`; 9904 | Fail | 362.5; 362.5; 384.6 | 336, 344, 338, 354 | 14.66; 1627 | 28.8; 39; 57.5; 106 | 153; 229 | 2729 | 0.988 | 0.874482 | 1.14 | 1.45; 435 | 885 |  |
+| `festival_level`; 9906 | Pass | 73.12; 72.9; 66.73 | 62.1, 61.3, 62, 62.1 | 2.159; 1218 | 4.1; 4.1; 3.76; 20.3 | 60; 82.6 | 594.3 | 0.9953 | 0.999982 | 1.06 | 0.622; 6.26 | 131 | 106, 334, 110, 110, 236 |
+
+`plaza_5000` violated P23 (completeness) and P24 (19.75 steps per second), and its decode lag makes it invalid. During the three runs of 6f1da631 with
+seed 9904, the vCPUs waited 58 s for the host, against 7 and 15 s with the other seeds. That seed has the worst run of `one_shard_3x`,
+but the wait was not recorded per scenario.
+
+### Records and four cores at af17dddf
+
+These ran on another such VM. The servers' and the bots' sources are the same as at 6f1da631.
+
+| Run; seed | Verdict | Observer p99: steady; all samples; moves | Buy, give, trade, door | Cores; MiB | Stage p99s | Downlink, kB/s: plaza mean; maximum | Login p99 | Clock rate | Completeness | Saved, M/s | Bots' lag; decode lag | Unaffected stall | Stalls of the faults |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `festival_records`; 9901 | Pass | 83.83; 84.25; 81.88 | 83.8, 79.9, 78.8, 77.6 | 2.749; 1074 | 1.72; 3.92; 2.65; 20.3 | 53; 70.7 | 691 | 0.9953 | 0.999973 | 1.07 | 0.623; 6.12 | 122 | 127, 318, 103, 105, 187 |
+| `festival_records`; 9902 | Pass | 83.61; 82.72; 82.07 | 82.9, 81.4, 82.5, 79.1 | 2.68; 1083 | 2.14; 3.92; 2.65; 19.5 | 52.2; 72.3 | 699 | 0.9946 | 0.999975 | 1.07 | 0.623; 6.01 | 120 | 222, 386, 115, 115, 244 |
+| `festival_records`; 9903 | Pass | 85.28; 85; 80.95 | 85.3, 78.4, 78.6, 77.2 | 2.558; 1079 | 2.05; 3.76; 2.44; 20.3 | 51.8; 70.6 | 663.5 | 0.9958 | 0.999986 | 1.07 | 0.622; 5.6 | 138 | 142, 400, 114, 114, 190 |
+| `four_cores_2x`; 9901 | Fail | 103.7; 103.7; 110.8 | 99.4, 102, 98.5, 103 | 2.833; 823.5 | 6.32; 5.31; 10.2; 35.7 | 60.3; 68.6 | 1471 | 0.9953 | 0.999715 | 2.12 | 0.619; 1.48 | 172 |  |
+| `four_cores_2x`; 9902 | Fail | 254; 254; 228.7 | 224, 211, 222, 220 | 3.08; 824 | 8.93; 9.33; 15; 55.1 | 60.8; 133 | 1753 | 0.9955 | 0.990095 | 2.12 | 0.64; 1.55 | 368 |  |
+| `four_cores_2x`; 9903 | Fail | 127.4; 127.4; 129.3 | 114, 119, 116, 116 | 3.093; 818.9 | 7.51; 6.89; 12.1; 39 | 61.7; 138 | 1967 | 0.9952 | 0.99946 | 2.12 | 0.622; 1.47 | 186 |  |
+
+From second 45, when the million records exist, the steady observer p99 of `festival_records` was 66.8, 66.6 and 66.6 ms.
+Every run of `four_cores_2x` failed the observer p99, and that of seed 9902 also P23 (completeness).
+
+`festival_scripts`, `festival_records_10m`, `steering_5x` and `one_shard_10x` did not run, and the level and the plaza ran once, for lack of time.
