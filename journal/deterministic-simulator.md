@@ -52,3 +52,13 @@ consensus simulator is the one to rely on for those.
 
 `no_fencing` is caught less often than expected because a resumed node usually reads `SessionClosed`
 before it steps. Only a batch that was already in flight tests the log.
+
+## The sweeps of release 0.5.0
+
+Each seed ran on 1, 2 and 4 shards. The aim of 50,000 passing seeds was **missed**: the sweeps shared one machine with the other tests, and each found faults.
+
+| Commit | First seed | Completed seeds | Failures |
+|---|---|---|---|
+| 1a512c67 | 5,000,000 | 9,000 | 3, all resolved |
+| c9b29228 | 6,000,000 | 16,800 | 2, both fixed: [a stale refusal](bugs/deposed-leader-refuses-target.md) and [an early trail](bugs/trail-precedes-slow-commit.md) |
+| 4eeb242b | 7,000,000 | 19,200 | 4, all open: three wrong frames and one lost area event, in `bugs/open-*.md`. None concerns saved state. |
