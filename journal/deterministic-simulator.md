@@ -59,6 +59,7 @@ Each seed ran on 1, 2 and 4 shards. The aim of 50,000 passing seeds was **missed
 
 | Commit | First seed | Completed seeds | Failures |
 |---|---|---|---|
-| 1a512c67 | 5,000,000 | 9,000 | 3, all resolved |
+| 1a512c67 | 5,000,000 | 9,000 | 4, all fixed; two were faults of the checker |
+| Six later commits | From 5,100,000 | 14,100 | 3, all fixed |
 | c9b29228 | 6,000,000 | 16,800 | 2, both fixed: [a stale refusal](bugs/deposed-leader-refuses-target.md) and [an early trail](bugs/trail-precedes-slow-commit.md) |
 | 4eeb242b | 7,000,000 | 19,200 | 4, all open: three wrong frames and one lost area event, in `bugs/open-*.md`. None concerns saved state. |
