@@ -323,3 +323,8 @@ From second 45, when the million records exist, the steady observer p99 of `fest
 Every run of `four_cores_2x` failed the observer p99, and that of seed 9902 also P23 (completeness).
 
 `festival_scripts`, `festival_records_10m`, `steering_5x` and `one_shard_10x` did not run, and the level and the plaza ran once, for lack of time.
+
+### Two further runs with a level, at 4eeb242b
+
+`festival_level` passed twice more on another idle machine, with 32 Intel Xeon vCPUs. Seeds 9951 and 9952 had a steady observer p99 of 85.7 and 67.5 ms,
+2.09 and 2.05 cores, and a longest stall of 356 and 355 ms. The flat city did not run on that machine.
