@@ -23,6 +23,8 @@ class RecordLog {
   // Appends a serialized proto::Record. While Leadership is unchanged, records are applied in the
   // order proposed and none is lost. Ignored unless Leadership::is_leader.
   virtual void propose(std::string record) = 0;
+  // Returns whether the last proposal of the current term has an index that is not applied yet.
+  [[nodiscard]] virtual bool has_unapplied_proposals() const = 0;
   // Sets `replicas` and `is_checkpoint_in_progress`, and adds the slow replicas.
   virtual void describe_replication(proto::Status& status) const = 0;
   // Starts or continues the removal of a member; answers proto::RemoveReplica on any replica.

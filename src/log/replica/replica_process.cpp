@@ -107,8 +107,15 @@ class ReplicaProcess::Implementation final : public RecordLog {
 
   void propose(std::string record) override {
     if (!leadership_.is_leader || has_lost_proposal_) return;
-    has_lost_proposal_ = !node_.propose(std::make_shared<const std::string>(std::move(record)));
+    const std::optional<LogIndex> index =
+        node_.propose(std::make_shared<const std::string>(std::move(record)));
+    if (index) last_proposal_ = {leadership_.term, *index};
+    has_lost_proposal_ = !index;
     has_new_proposal_ = true;
+  }
+
+  [[nodiscard]] bool has_unapplied_proposals() const override {
+    return last_proposal_.term == leadership_.term && last_proposal_.index > get_applied_index();
   }
 
   void describe_replication(proto::Status& status) const override {
@@ -143,6 +150,11 @@ class ReplicaProcess::Implementation final : public RecordLog {
 
  private:
   friend class ReplicaProcess;
+
+  struct ProposalPosition {
+    Term term{};
+    LogIndex index{};
+  };
 
   [[nodiscard]] LogIndex get_applied_index() const { return authority_.get_metadata().index; }
 
@@ -305,6 +317,7 @@ class ReplicaProcess::Implementation final : public RecordLog {
   LeaderSelector selector_;
   ApplyPacer pacer_;
   Leadership leadership_;  // As the service knows it.
+  ProposalPosition last_proposal_;
   bool has_new_proposal_ = false;
   bool has_lost_proposal_ = false;  // Later ones are dropped too, until the service is told.
   std::optional<Instant> shutdown_deadline_;

@@ -96,7 +96,8 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
       return;
     }
     clock_.observe_record(environment_.get_time(), record.world_time_us());
-    if (record.has_create_world() && leadership_.is_leader) restart_leader_service();
+    // The record may be CreateWorld, or the last proposal of a former service of this term.
+    if (state_ == State::following) start_leader_service();
   }
 
   void handle_state_replaced() {
@@ -288,8 +289,11 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
     start_leader_service();
   }
 
+  // A service restarts within its term after a failed transfer, a stage overflow or a fence. Its
+  // components pair applied records with their proposals by order, so it must see no earlier ones.
   [[nodiscard]] bool can_lead() const {
-    return leadership_.is_leader && authority_.get_metadata().definition;
+    return leadership_.is_leader && authority_.get_metadata().definition &&
+           !log_.has_unapplied_proposals();
   }
 
   void start_leader_service() {

@@ -268,6 +268,7 @@ class LeaderHarness final : private RecordLog {
 
  private:
   void propose(std::string record) override { proposals_.push_back(parse_record(record)); }
+  [[nodiscard]] bool has_unapplied_proposals() const override { return !proposals_.empty(); }
   void describe_replication(proto::Status& /*status*/) const override {}
   proto::RemoveReplicaReply remove_replica(const std::string& /*address*/) override { return {}; }
 

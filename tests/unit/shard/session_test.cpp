@@ -295,6 +295,23 @@ TEST_F(SessionTest, WorldClockKeepsItsPhaseOnANewLeader) {
       ElementsAre(has_fields("heartbeat_reply { send_time_ns: 5 world_time_us: 9300000 }")));
 }
 
+TEST_F(SessionTest, ServesAfterFailedTransferOnlyOnceEarlierProposalsAreApplied) {
+  proto::ToReplica message;
+  *message.mutable_session_record() = make_batch(2, {}).session_record();
+  send_message(west, message);
+  advance_time(100ms);
+  ASSERT_THAT(log.proposals, testing::Not(IsEmpty()));
+
+  service.handle_leadership({term, /*is_leader=*/false});
+  service.handle_leadership({term, /*is_leader=*/true});
+  advance_time(0s);
+  const auto has_leader = has_fields("leader_status { is_leader: true }");
+  EXPECT_THAT(take_replies(gateway), testing::Not(testing::Contains(has_leader)));
+
+  commit_proposals();
+  EXPECT_THAT(take_replies(gateway), ElementsAre(has_leader));
+}
+
 TEST_F(SessionTest, FollowerOnlyReportsStatus) {
   service.handle_leadership({Term{2}, /*is_leader=*/false, {"a:1"}});
   advance_time(0s);

@@ -50,6 +50,7 @@ class RecordingEnvironment final : public InlineStageHost {
 class RecordingLog final : public RecordLog {
  public:
   void propose(std::string record) override { proposals.emplace_back().ParseFromString(record); }
+  [[nodiscard]] bool has_unapplied_proposals() const override { return !proposals.empty(); }
   void describe_replication(proto::Status& status) const override {
     *status.add_replicas() = replica;
   }
