@@ -28,7 +28,7 @@ void FaultInjector::inject_fault() {
   if (city_.list_shards().size() > 1 && draw_chance(4)) {
     return draw_chance(3) ? stop_shard() : partition_shards();
   }
-  switch (scheduler_.draw_number() % 20) {
+  switch (scheduler_.draw_number() % 21) {
     case 0:
     case 1:
       return kill_server();
@@ -64,6 +64,8 @@ void FaultInjector::inject_fault() {
     case 17:
     case 18:
       return delay_stage();
+    case 19:
+      return fail_leadership_transfer();
     default:
       SimulatedHost& host = draw_server();
       describe_fault("step the wall clock of", host);
@@ -227,6 +229,34 @@ void FaultInjector::change_membership() {
   } else if (list_replicas(replica.shard).size() < 6) {
     describe_fault("add", *city_.add_replica(replica.shard).host);
   }
+}
+
+// The transfer goes to a paused follower and expires. The other followers sync slowly, so the
+// leader serves again in the same term while its earlier records are uncommitted.
+void FaultInjector::fail_leadership_transfer() {
+  const ShardId shard = draw_shard();
+  if (!city_.are_replicas_healthy(shard)) return;
+  const Replica* leader = city_.find_leader(shard);
+  std::vector<Replica*> followers = list_replicas(shard);
+  std::erase(followers, leader);
+  if (followers.empty()) return;
+  describe_fault("fail a leadership transfer of", *leader->host);
+  SimulatedHost* successor = draw_element(followers)->host;
+  for (const Replica* follower : followers) {
+    if (follower->host != successor) follower->host->background_delay = {300ms, 500ms};
+  }
+  const Instant now = scheduler_.get_time();
+  scheduler_.schedule(now + 100ms, [successor] { successor->pause(); });
+  scheduler_.schedule(now + 200ms, [leader] {
+    if (leader->find_process() == nullptr) return;
+    leader->host->post([leader] {
+      static_cast<void>(leader->find_process()->remove_replica(leader->options.address));
+    });
+  });
+  scheduler_.schedule(now + scheduler_.draw_duration(1s, 3s), [followers, successor] {
+    successor->resume();
+    for (const Replica* follower : followers) follower->host->background_delay = normal_disk_delay;
+  });
 }
 
 void FaultInjector::stop_shard() {

@@ -37,6 +37,7 @@ class FaultInjector {
   void fail_disk();
   void lose_disk();
   void change_membership();
+  void fail_leadership_transfer();
   void stop_shard();
   void partition_shards();
 
