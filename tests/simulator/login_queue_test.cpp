@@ -234,7 +234,7 @@ TEST(LoginQueueTest, KnownDefectAbandonedLoginRegistersAfterAShortStall) {
   city.cluster.get_network().heal();
   city.cluster.run_for(1s);
 
-  EXPECT_TRUE(is_registered()) << "the defect is fixed; update docs/known-issues.md";
+  EXPECT_TRUE(is_registered()) << "the defect is fixed; update README.md";
 }
 
 TEST(LoginQueueTest, ClientRenewsATokenThatHasExpiredInTheQueue) {

@@ -33,8 +33,8 @@ await test("every table has a header", () => {
   assert.deepEqual(tables.filter(([, table]) => !/^.*\n\| ?:?-/.test(table)), []);
 });
 
-await test("the known issues or the limits link to the test of each open bug", () => {
-  const text = ["known-issues", "reference/limits"].map((name) => readProse(new URL(`../../../docs/${name}.md`, import.meta.url))).join("");
-  const scripts = fs.readdirSync(new URL("../reproductions/open", import.meta.url));
-  assert.deepEqual(scripts.filter((name) => !text.includes(`../tests/system/reproductions/open/${name})`)), []);
+await test("the README's known issues link to the test of each open bug", () => {
+  const text = readProse(path.join(ROOT, "README.md")).split("\n## Known issues\n")[1];
+  const scripts = fs.readdirSync(new URL("../reproductions/open", import.meta.url), { recursive: true }).filter((name) => name.endsWith(".js"));
+  assert.deepEqual(scripts.filter((name) => !text.includes(`(tests/system/reproductions/open/${name})`)), []);
 });
