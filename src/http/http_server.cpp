@@ -32,6 +32,18 @@ constexpr Duration write_eviction_delay = 2s;
 constexpr std::size_t connection_count_per_worker = 4;
 constexpr std::size_t min_connection_limit = 64;
 constexpr std::uint64_t max_body_byte_count = 65'536;
+constexpr std::size_t max_request_byte_count = std::size_t{128} << 10U;
+
+// Limits all bytes of one request. The parser's own limits cover neither chunk headers and trailers
+// nor fields that arrive one by one.
+class RequestBuffer : public beast::flat_buffer {
+ public:
+  void restart_limit() { max_size(max_request_byte_count); }
+  void consume(std::size_t byte_count) {
+    beast::flat_buffer::consume(byte_count);
+    max_size(max_size() - byte_count);
+  }
+};
 
 // A page from another site can reach a loopback server through a DNS name that the site controls.
 // Its requests then carry that name.
@@ -139,6 +151,7 @@ class HttpSession : public HttpConnection,
 
   void read_request() {
     serving_end_time_ = Instant::min();
+    buffer_.restart_limit();
     parser_.emplace().body_limit(max_body_byte_count);
     restart_timeout();
     http::async_read_header(stream_, buffer_, *parser_, bind_step(&HttpSession::accept_body));
@@ -264,6 +277,7 @@ class HttpSession : public HttpConnection,
     ErrorCode ignored_error;
     beast::get_lowest_layer(stream_).socket().shutdown(net::Socket::shutdown_send, ignored_error);
     buffer_.clear();
+    buffer_.restart_limit();
     discard_input();
   }
 
@@ -275,7 +289,7 @@ class HttpSession : public HttpConnection,
 
   Stream stream_;
   std::shared_ptr<const Site> site_;
-  beast::flat_buffer buffer_;
+  RequestBuffer buffer_;
   std::optional<http::request_parser<http::string_body>> parser_;
   http::response<http::string_body> response_;
   net::asio::steady_timer handler_timer_{stream_.get_executor()};

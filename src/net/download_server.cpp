@@ -96,6 +96,7 @@ class DownloadServer::Response : public std::enable_shared_from_this<Response> {
     asio::const_buffer output = asio::buffer(plaintext);
     if (tls_) {
       if (!tls_->encrypt(plaintext)) return;
+      if (unsent_bytes_.empty()) tls_->append_close_notify();
       output = tls_->get_output().cdata();
     }
     start_timeout();

@@ -48,10 +48,17 @@ std::string TlsSession::decrypt(std::string_view records, boost::beast::flat_buf
   input_ = records;
   int result = is_established_ ? 1 : SSL_do_handshake(session_.get());
   is_established_ = result == 1;
+  const std::size_t output_byte_count = output_.size();
   while (result > 0) {
     const auto space = plaintext.prepare(SSL3_RT_MAX_PLAIN_LENGTH);
     result = SSL_read(session_.get(), space.data(), static_cast<int>(space.size()));
     plaintext.commit(std::max(result, 0));
+    // OpenSSL answers each attempt with an alert, without a limit, even if the peer never reads.
+    if (output_.size() > output_byte_count && SSL_version(session_.get()) < TLS1_3_VERSION &&
+        ERR_peek_error() == 0) {
+      input_ = {};
+      return "TLS: the peer attempted a renegotiation";
+    }
     // Without read-ahead OpenSSL holds no further record, so another call would only fail.
     if (result > 0 && input_.empty()) return "";
   }
@@ -78,6 +85,10 @@ bool TlsSession::encrypt_into(std::string_view plaintext, boost::beast::flat_buf
   const bool has_succeeded = encrypt(plaintext);
   destination_ = &output_;
   return has_succeeded;
+}
+
+void TlsSession::append_close_notify() {
+  if (SSL_shutdown(session_.get()) < 0) ERR_clear_error();
 }
 
 void TlsSession::prefetch_state() const {

@@ -28,6 +28,8 @@ class TlsSession {
   [[nodiscard]] bool encrypt(std::string_view plaintext);
   // Like encrypt, but moves the output to `records`, which many sessions can share.
   [[nodiscard]] bool encrypt_into(std::string_view plaintext, boost::beast::flat_buffer& records);
+  // Ends the output. Without that alert, a peer that reads to the end reports a truncation.
+  void append_close_notify();
   // Call it some time before decrypt or encrypt; cache misses are most of a small record's cost.
   void prefetch_state() const;
 

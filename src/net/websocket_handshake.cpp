@@ -13,10 +13,12 @@ namespace {
 namespace beast = boost::beast;
 
 constexpr std::string_view header_terminator = "\r\n\r\n";
+// All that a peer may send before the handshake ends, with TLS records. Beast's header limit covers
+// neither a chunk's header nor fields that arrive one by one.
+constexpr std::size_t max_input_byte_count = std::size_t{64} << 10U;
 
 // The plaintext of a socket, as an asynchronous stream. It keeps what it has read, because
-// websocket::stream does not expose the bytes that it has buffered beyond the HTTP header. Beast's
-// header limit of 8 KiB bounds the copy.
+// websocket::stream does not expose the bytes that it has buffered beyond the HTTP header.
 class RecordingStream {
  public:
   using executor_type = Executor;
@@ -84,6 +86,9 @@ class RecordingStream {
           asio::buffer(input_),
           [this, is_done, completion](const ErrorCode& error, std::size_t byte_count) {
             if (error) return completion(error);
+            input_byte_count_ += byte_count;
+            if (input_byte_count_ > max_input_byte_count)
+              return completion(beast::http::error::buffer_overflow);
             store_input({input_.data(), byte_count},
                         [this, is_done, completion] { receive_until(is_done, completion); });
           });
@@ -116,6 +121,7 @@ class RecordingStream {
   TlsSession* tls_;
   StepSubmitter submit_step_;
   std::array<char, 4096> input_{};
+  std::size_t input_byte_count_ = 0;
   beast::flat_buffer received_bytes_;
   std::size_t delivered_byte_count_ = 0;
   std::string tls_error_;

@@ -154,5 +154,25 @@ TEST_F(HttpServerTest, AcceptsPostWithBearerTokenBehindAPlainProxy) {
   EXPECT_THAT(send_request(request + "Basic YTpi", "localhost:80"), StartsWith("HTTP/1.1 403"));
 }
 
+TEST_F(HttpServerTest, ClosesARequestWithoutAnEnd) {
+  const std::string header = "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+  const std::string text(4'000, 'a');
+  EXPECT_TRUE(is_endless_input_refused(server_.get_address(), header + "1;", text));
+  EXPECT_TRUE(is_endless_input_refused(server_.get_address(), header, "1;" + text + "\r\na\r\n"));
+  EXPECT_TRUE(is_endless_input_refused(server_.get_address(), header + "0\r\n", text + ": a\r\n"));
+  EXPECT_TRUE(is_endless_input_refused(server_.get_address(), "GET /", text));
+}
+
+TEST_F(HttpServerTest, EachRequestOfAConnectionHasItsOwnLimit) {
+  const std::string request =
+      "POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: 65536\r\n\r\n" +
+      std::string(65'536, 'x');
+  const std::string response =
+      exchange_bytes(server_.get_address(),
+                     request + request + request +
+                         "GET /last HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n");
+  EXPECT_THAT(response, EndsWith("/last"));
+}
+
 }  // namespace
 }  // namespace nimbara

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/asio/ssl.hpp>
 #include <random>
 
 #include "net/files.h"
@@ -146,6 +147,33 @@ TEST_F(DownloadServerTest, DownloadsShareTheBandwidthLimit) {
   EXPECT_TRUE(download_file().ends_with(*large_file_));
   EXPECT_TRUE(other_response.get().ends_with(*large_file_));
   EXPECT_GT(Instant::clock::now() - start_time, 480ms);
+}
+
+TEST_F(DownloadServerTest, ClosesAHandshakeWithoutAnEnd) {
+  start_server({}, {.listen_address = "ws://127.0.0.1:0", .handshake_timeout = 600s});
+  const std::string header = "GET / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+  const std::string text(4'000, 'a');
+  EXPECT_TRUE(is_endless_input_refused(address_, header + "1;", text));
+  EXPECT_TRUE(is_endless_input_refused(address_, header + "0\r\n", text + ": a\r\n"));
+  EXPECT_TRUE(is_endless_input_refused(address_, "GET /", text));
+}
+
+TEST_F(DownloadServerTest, EveryResponseOverTlsEndsWithCloseNotify) {
+  const TemporaryDirectory directory;
+  start_server({}, {.listen_address = "wss://127.0.0.1:0",
+                    .server_certificate = make_server_certificate(directory.get_path())});
+  asio::ssl::context tls_context(asio::ssl::context::tls_client);
+  for (const std::string name : {"small.glb", "other.glb"}) {
+    asio::ssl::stream<asio::ip::tcp::socket> stream(context_, tls_context);
+    stream.next_layer().connect({asio::ip::address_v4::loopback(), parse_address(address_).port});
+    stream.handshake(asio::ssl::stream_base::client);
+    asio::write(stream, asio::buffer("GET /levels/" + name + " HTTP/1.1\r\n\r\n"));
+    std::string response;
+    boost::system::error_code error;
+    asio::read(stream, asio::dynamic_buffer(response), error);
+    EXPECT_THAT(response, StartsWith("HTTP/1.1 "));
+    EXPECT_EQ(error, asio::error::eof) << name << ": " << error.message();
+  }
 }
 
 }  // namespace
