@@ -17,8 +17,8 @@ inline constexpr std::uint32_t asset_format_version = 1;
 [[nodiscard]] std::string encode_triangles(std::span<const Triangle> triangles);
 [[nodiscard]] std::string encode_navmesh(const Navmesh& navmesh);
 
-// Both throw std::runtime_error if `bytes` are malformed or have another version. Neither validates
-// the contents of a tile, which only an administrator can store.
+// Both throw std::runtime_error if `bytes` are malformed or have another version. PathFinder
+// validates the contents of the tiles.
 [[nodiscard]] std::vector<Triangle> decode_triangles(std::string_view bytes);
 [[nodiscard]] Navmesh decode_navmesh(std::string_view bytes);
 

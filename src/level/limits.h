@@ -26,12 +26,13 @@ inline constexpr std::size_t max_navmesh_side_m = 16'000;  // Floats resolve 1 m
 inline constexpr std::size_t max_tile_count = 8'192;       // A tile is 64 m by 64 m.
 // Counts the pairs of a tile and a triangle whose bounding box overlaps it.
 inline constexpr std::size_t max_tile_overlap_count = 16'000'000;
-// These three follow from the widths of Recast's and Detour's fields. So do the limits of 63
+// These four follow from the widths of Recast's and Detour's fields. So do the limits of 63
 // walkable surfaces above one point, and of 2^22 polygons for all tiles, whose count is rounded up
 // to a power of two.
 inline constexpr std::size_t max_tile_height_m = 800;
 inline constexpr std::size_t max_tile_cell_count = 16'000'000;
 inline constexpr std::size_t max_tile_polygon_count = 32'767;
+inline constexpr std::size_t max_tile_region_count = 32'000;  // Before small ones are merged.
 
 // Throws std::runtime_error if `value` exceeds `limit`.
 inline void check_limit(std::string_view quantity_name, std::size_t value, std::size_t limit) {

@@ -9,7 +9,7 @@
 namespace nimbara::level {
 
 // Raise it when bake_navmesh gives another result, so that `apply` replaces the stored navmeshes.
-inline constexpr int navmesh_bake_version = 1;
+inline constexpr int navmesh_bake_version = 2;
 
 // The dimensions of the one kind of agent that a navmesh serves.
 inline constexpr float agent_radius_m = 0.25F;

@@ -102,6 +102,85 @@ RecastPointer<rcHeightfield> rasterize_triangles(ErrorContext& context, TileCoor
   return voxels;
 }
 
+// Recast's monotone partitioning divides each row into runs of connected walkable spans. A run
+// continues the region of one in the previous row if neither touches another. Recast checks neither
+// count against its storage.
+struct SweepCounts {
+  int max_row_run_count = 0;
+  std::size_t region_count = 0;
+};
+
+SweepCounts count_runs_and_regions(const rcCompactHeightfield& surface) {
+  constexpr int west = 0;
+  constexpr int north = 3;
+  constexpr int no_run = -1;
+  constexpr int several_runs = -2;
+  struct Run {
+    int predecessor = no_run;
+    int successor = no_run;
+  };
+  std::vector<Run> runs;
+  std::vector<int> run_indexes(surface.spanCount, no_run);
+  const auto find_adjacent_run = [&](int x, int y, const rcCompactSpan& span, int direction) {
+    if (rcGetCon(span, direction) == RC_NOT_CONNECTED) return no_run;
+    const int cell_index =
+        x + rcGetDirOffsetX(direction) + (y + rcGetDirOffsetY(direction)) * grid_width;
+    return run_indexes[surface.cells[cell_index].index + rcGetCon(span, direction)];
+  };
+  const auto add_link = [](int& link, int run) {
+    link = link == no_run || link == run ? run : several_runs;
+  };
+  SweepCounts counts;
+  for (int y = border_width; y < grid_width - border_width; ++y) {
+    const int first_run = static_cast<int>(runs.size());
+    for (int x = border_width; x < grid_width - border_width; ++x) {
+      const rcCompactCell cell = surface.cells[x + y * grid_width];
+      for (int index = cell.index; index < cell.index + cell.count; ++index) {
+        if (surface.areas[index] == RC_NULL_AREA) continue;
+        int& run = run_indexes[index] = find_adjacent_run(x, y, surface.spans[index], west);
+        if (run == no_run) {
+          run = static_cast<int>(runs.size());
+          runs.emplace_back();
+        }
+        const int previous_run = find_adjacent_run(x, y, surface.spans[index], north);
+        if (previous_run == no_run) continue;
+        add_link(runs[run].predecessor, previous_run);
+        add_link(runs[previous_run].successor, run);
+      }
+    }
+    const int end_run = static_cast<int>(runs.size());
+    counts.max_row_run_count = std::max(counts.max_row_run_count, end_run - first_run);
+    for (int run = first_run; run < end_run; ++run) {
+      const int predecessor = runs[run].predecessor;
+      counts.region_count += predecessor < 0 || runs[predecessor].successor != run;
+    }
+  }
+  return counts;
+}
+
+// Recast has room for fewer runs in a row than its grid is wide, which the floors of a tower exceed
+// together. It then gets the same spans in a grid with a wider, empty border.
+void partition_surface(ErrorContext& context, rcCompactHeightfield& surface) {
+  const SweepCounts counts = count_runs_and_regions(surface);
+  check_limit("the count of walkable regions", counts.region_count, max_tile_region_count);
+  const int padding = std::max(0, (counts.max_row_run_count + 2 - grid_width) / 2);
+  const int padded_width = grid_width + 2 * padding;
+  std::vector<rcCompactCell> padded_cells(static_cast<std::size_t>(padded_width) * padded_width);
+  for (int y = 0; y < grid_width; ++y) {
+    std::copy_n(surface.cells + y * grid_width, grid_width,
+                &padded_cells[padding + (y + padding) * padded_width]);
+  }
+  rcCompactCell* const cells = std::exchange(surface.cells, padded_cells.data());
+  surface.width = surface.height = padded_width;
+  // Watershed regions overlap on spiral stairs (journal/level-navigation.md).
+  const bool is_successful = rcBuildRegionsMonotone(&context, surface, border_width + padding,
+                                                    min_region_area, merged_region_area);
+  surface.cells = cells;
+  surface.width = surface.height = grid_width;
+  surface.borderSize = border_width;
+  context.check_result(is_successful);
+}
+
 RecastPointer<rcCompactHeightfield> build_regions(ErrorContext& context, rcHeightfield& voxels) {
   rcFilterLowHangingWalkableObstacles(&context, agent_step_height, voxels);
   rcFilterLedgeSpans(&context, agent_height, agent_step_height, voxels);
@@ -110,9 +189,7 @@ RecastPointer<rcCompactHeightfield> build_regions(ErrorContext& context, rcHeigh
   context.check_result(
       rcBuildCompactHeightfield(&context, agent_height, agent_step_height, voxels, *surface));
   context.check_result(rcErodeWalkableArea(&context, agent_radius, *surface));
-  // Watershed regions overlap on spiral stairs (journal/level-navigation.md).
-  context.check_result(rcBuildRegionsMonotone(&context, *surface, border_width, min_region_area,
-                                              merged_region_area));
+  partition_surface(context, *surface);
   return surface;
 }
 

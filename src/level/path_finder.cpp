@@ -7,6 +7,7 @@
 
 #include "core/check.h"
 #include "level/ground_path.h"
+#include "level/tile_validator.h"
 
 namespace nimbara::level {
 namespace {
@@ -66,13 +67,13 @@ PathFinder::PathFinder(Navmesh navmesh, std::shared_ptr<const CollisionMesh> gro
                                    .tileHeight = tile_side_m,
                                    .maxTiles = static_cast<int>(navmesh_.tiles.size()),
                                    .maxPolys = static_cast<int>(navmesh_.max_tile_polygon_count)};
-  check_status(mesh_->init(&parameters));
+  if (navmesh_.tiles.empty() || dtStatusFailed(mesh_->init(&parameters)))
+    throw std::runtime_error("a navmesh has invalid counts of tiles or polygons");
   for (std::string& tile : navmesh_.tiles) {
-    if (tile.size() < sizeof(dtMeshHeader) ||
-        dtStatusFailed(mesh_->addTile(reinterpret_cast<unsigned char*>(tile.data()),
+    validate_tile(tile);
+    if (dtStatusFailed(mesh_->addTile(reinterpret_cast<unsigned char*>(tile.data()),
                                       static_cast<int>(tile.size()), 0, 0, nullptr))) {
-      throw std::runtime_error(fmt::format("a navmesh tile is not in version {} of Detour's format",
-                                           DT_NAVMESH_VERSION));
+      throw std::runtime_error("a navmesh tile has too many polygons, or another tile's position");
     }
   }
   check_status(query_->init(mesh_.get(), max_search_node_count));

@@ -37,8 +37,7 @@ struct PathResult {
 // Owns a copy of the navmesh. One thread at a time may use it.
 class PathFinder {
  public:
-  // Requires a result of bake_navmesh. Throws std::runtime_error if its tiles are from an
-  // incompatible version of Detour.
+  // Throws std::runtime_error if a tile is damaged, or from an incompatible version of Detour.
   PathFinder(Navmesh navmesh, std::shared_ptr<const CollisionMesh> ground);
 
   // Moves each position to the nearest walkable point, which must be within 1 m on each axis.

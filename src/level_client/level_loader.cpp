@@ -34,9 +34,14 @@ bool are_levels_equal(const proto::Level& first, const proto::Level& second) {
 level::LoadedLevel decode_geometry(const proto::Level& level, const assets::ChunkMap& chunks) {
   level::LoadedLevel loaded{std::make_shared<level::CollisionMesh>(
       level::decode_triangles(assets::assemble_asset(level.collision(), chunks)))};
-  if (level.has_navmesh()) {
+  if (!level.has_navmesh()) return loaded;
+  try {
     loaded.path_finder = std::make_shared<level::PathFinder>(
         level::decode_navmesh(assets::assemble_asset(level.navmesh(), chunks)), loaded.collision);
+  } catch (const std::runtime_error& error) {
+    // Only paths need it, so the city continues.
+    spdlog::error("instance {} has no paths until `nimbara apply` bakes its navmesh again: {}",
+                  level.instance(), error.what());
   }
   return loaded;
 }

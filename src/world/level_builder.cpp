@@ -4,6 +4,7 @@
 
 #include "game/transaction/constants.h"
 #include "level/level_codec.h"
+#include "level/path_finder.h"
 #include "protocol/codec/conversions.h"
 #include "world/validation_error.h"
 
@@ -111,9 +112,11 @@ LevelBuilder::BakedNavmesh LevelBuilder::bake_navmesh(
     const std::string& file, std::span<const level::Triangle> triangles) const {
   if (observe_bake_) observe_bake_(file);
   try {
+    const std::string bytes = level::encode_navmesh(level::bake_navmesh(triangles, thread_count_));
+    // Throws for whatever a node would refuse.
+    const level::PathFinder path_finder(level::decode_navmesh(bytes), /*ground=*/nullptr);
     BakedNavmesh navmesh;
-    navmesh.asset = assets::split_asset(
-        level::encode_navmesh(level::bake_navmesh(triangles, thread_count_)), navmesh.chunks);
+    navmesh.asset = assets::split_asset(bytes, navmesh.chunks);
     return navmesh;
   } catch (const std::runtime_error& error) {
     throw InvalidWorld(

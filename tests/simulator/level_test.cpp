@@ -9,6 +9,7 @@
 #include "level/demo_level.h"
 #include "level/glb_writer.h"
 #include "level/importer.h"
+#include "level/level_codec.h"
 #include "operations/launcher/world_division.h"
 #include "tests/simulator/fault_injector.h"
 #include "tests/simulator/scripted_city.h"
@@ -77,6 +78,23 @@ std::string make_level_file(int level_number) {
   return level::write_glb(meshes);
 }
 
+using BuiltWorld = std::pair<world::World, assets::ChunkMap>;
+
+BuiltWorld build_world(const world::SourceFiles& files, const std::string& level_file) {
+  const TemporaryDirectory directory;
+  std::ofstream(directory.get_path() / "city.glb") << level_file;
+  world::World world = world::parse_world(files);
+  assets::ChunkMap chunks = world::LevelBuilder(directory.get_path(), 1).add_levels(world);
+  return {std::move(world), std::move(chunks)};
+}
+
+BuiltWorld build_numbered_world(int level_number) {
+  return build_world(
+      {{"world.toml", world_text},
+       {"scripts/main.lua", fmt::format("local level_number = {}{}", level_number, script_text)}},
+      make_level_file(level_number));
+}
+
 // Its methods throw std::runtime_error after a timeout.
 class LevelCity {
  public:
@@ -102,14 +120,12 @@ class LevelCity {
     // Shared by all cities, so that each navmesh is baked once.
     static std::map<int, std::pair<world::World, assets::ChunkMap>> edits;
     auto& [world, chunks] = edits[level_number];
-    if (chunks.empty()) {
-      const TemporaryDirectory directory;
-      std::ofstream(directory.get_path() / "city.glb") << make_level_file(level_number);
-      world = world::parse_world({{"world.toml", world_text},
-                                  {"scripts/main.lua", fmt::format("local level_number = {}{}",
-                                                                   level_number, script_text)}});
-      chunks = world::LevelBuilder(directory.get_path(), 1).add_levels(world);
-    }
+    if (chunks.empty()) std::tie(world, chunks) = build_numbered_world(level_number);
+    apply_world(world, chunks);
+    completed_level_number_ = level_number;
+  }
+
+  void apply_world(const world::World& world, const assets::ChunkMap& chunks) {
     save_edit(world, chunks);
     world::EditBarrier barrier(get_state({}).get_metadata().definition->version(),
                                city.list_shards().size());
@@ -119,7 +135,6 @@ class LevelCity {
       return get_administrator().get_statuses();
     };
     wait_until("the edit", [&] { return barrier.process_statuses(request_statuses()).empty(); });
-    completed_level_number_ = level_number;
   }
 
   proto::ResultCode run_action(std::size_t player_index, const proto::Action& action) {
@@ -467,6 +482,27 @@ TEST(LevelLoadTest, GatewayDecidesNoInspectionByAReplacedLevel) {
   run.apply_level(1);
   EXPECT_FALSE(run.can_inspect_safe());
   run.wait_until("the inspection", [&] { return inspection.is_accessible; });
+}
+
+TEST(LevelLoadTest, CityWithADamagedNavmeshServesAndGetsItsPathsFromTheNextEdit) {
+  LevelCity run(1, /*shard_count=*/1);
+  auto [world, chunks] = build_numbered_world(1);
+  proto::Asset& asset = *world.definition.mutable_levels(0)->mutable_navmesh();
+  level::Navmesh navmesh = level::decode_navmesh(assets::assemble_asset(asset, chunks));
+  navmesh.tiles.back().replace(0, 200, 200, '\1');
+  asset = assets::split_asset(level::encode_navmesh(navmesh), chunks);
+  run.apply_world(world, chunks);
+  for (SimulatedHost* node : run.city.nodes) {
+    node->kill();
+    node->restart();
+  }
+  const auto call_action = [&](const std::string& script) {
+    return run.run_action(0, make_action({}, "script { " + script + " }"));
+  };
+  EXPECT_EQ(call_action("name: 'check_level' arguments { integer: 1 }"), proto::RESULT_OK);
+  EXPECT_NE(call_action("name: 'send_walker'"), proto::RESULT_OK);
+  run.apply_level(1);
+  EXPECT_EQ(call_action("name: 'send_walker'"), proto::RESULT_OK);
 }
 
 TEST(LevelLoadTest, LevelOutlastsTheReplacementOfEveryDisk) {

@@ -1,3 +1,6 @@
+#include <recastnavigation/RecastAlloc.h>
+
+#include <atomic>
 #include <numbers>
 #include <random>
 
@@ -164,6 +167,67 @@ TEST_F(NavigationTest, PathClimbsEveryTurnOfSpiralStairs) {
         find_path(get_position(2, 0.5, 0), get_position(2, last_index, last_index));
     EXPECT_EQ(list_crossings(path, 0).size(), 2U * turn_count) << outer_radius;
   }
+}
+
+// Recast's own buffer has room for 263 walkable runs in one row of a tile.
+TEST_F(NavigationTest, EveryRoomOfATowerIsWalkable) {
+  constexpr int floor_count = 40;
+  constexpr int room_count = 15;
+  for (int floor = 0; floor < floor_count; ++floor) {
+    for (int room = 0; room < room_count; ++room)
+      add_floor(4 * room, 0, 4 * room + 3, 9, 3 * floor);
+  }
+  // Each block is followed by a margin of zeros, which an overflow changes.
+  static constexpr std::size_t margin_byte_count = 8'192;
+  static std::atomic<int> overflow_count;
+  overflow_count = 0;
+  rcAllocSetCustom(
+      [](std::size_t byte_count, rcAllocHint) -> void* {
+        auto* block =
+            static_cast<std::size_t*>(std::calloc(16 + byte_count + margin_byte_count, 1));
+        *block = byte_count;
+        return block + 2;
+      },
+      [](void* contents) {
+        auto* block = static_cast<std::size_t*>(contents) - 2;
+        const std::string_view margin(static_cast<char*>(contents) + *block, margin_byte_count);
+        overflow_count += margin.find_first_not_of('\0') != std::string_view::npos;
+        std::free(block);
+      });
+  PathFinder finder = make_finder();
+  rcAllocSetCustom(nullptr, nullptr);
+  EXPECT_EQ(overflow_count, 0);
+  for (int floor = 0; floor < floor_count; ++floor) {
+    for (int room = 0; room < room_count; ++room) {
+      const double x = 4 * room + 1.5;
+      ASSERT_EQ(
+          finder.find_path(make_position(x, 1, 3 * floor), make_position(x, 8, 3 * floor)).status,
+          PathStatus::found)
+          << "floor " << floor << ", room " << room;
+    }
+  }
+}
+
+// Any damage is either refused, or harmless to the queries.
+TEST_F(NavigationTest, DamagedTileIsRefusedOrUsable) {
+  add_floor(0, 0, 100, 20, 0, 8);
+  for (const double x : {10, 30, 70}) add_wall(x, 5, 15);
+  const Navmesh navmesh = bake_navmesh(triangles, 1);
+  const auto ground = std::make_shared<CollisionMesh>(triangles);
+  int refusal_count = 0;
+  for (std::size_t offset = 0; offset + 2 <= navmesh.tiles[0].size(); offset += 2) {
+    for (const char* bytes : {"\x30\x01", "\xF0\x7F"}) {
+      Navmesh damaged = navmesh;
+      damaged.tiles[0].replace(offset, 2, bytes);
+      try {
+        std::ignore = PathFinder(std::move(damaged), ground)
+                          .find_path(make_position(2, 10, 0.2), make_position(98, 10, 7.8));
+      } catch (const std::runtime_error&) {
+        ++refusal_count;
+      }
+    }
+  }
+  EXPECT_GT(refusal_count, 100);
 }
 
 TEST_F(NavigationTest, StatusNamesTheCauseOfAFailure) {
