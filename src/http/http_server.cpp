@@ -39,6 +39,7 @@ constexpr std::size_t max_request_byte_count = std::size_t{128} << 10U;
 class RequestBuffer : public beast::flat_buffer {
  public:
   void restart_limit() { max_size(max_request_byte_count); }
+  // NOLINTNEXTLINE(bugprone-derived-method-shadowing-base-method): Beast calls it by this type.
   void consume(std::size_t byte_count) {
     beast::flat_buffer::consume(byte_count);
     max_size(max_size() - byte_count);

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <glm/gtc/type_ptr.hpp>
+#include <utility>
 
 #include "level/limits.h"
 #include "level/navmesh.h"
