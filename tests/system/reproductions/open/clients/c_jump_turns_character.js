@@ -16,7 +16,7 @@ if (IS_CONTROL) {
 await client.logout();
 
 cluster.writeFiles({ "player.c": String.raw`
-#include <nimbara/nimbara.h>
+#include "nimbara.h"
 #include <unistd.h>
 int main(int argument_count, const char** arguments) {
   nimbara_client* client = nimbara_create_client(arguments + 2, argument_count - 2, arguments[1]);

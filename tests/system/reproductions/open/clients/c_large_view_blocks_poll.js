@@ -20,7 +20,7 @@ for (let index = 0; index < 140; ++index) await callAction(client, "create_plant
 await client.logout();
 
 cluster.writeFiles({ "player.c": String.raw`
-#include <nimbara/nimbara.h>
+#include "nimbara.h"
 #include <stdio.h>
 #include <time.h>
 #include <unistd.h>

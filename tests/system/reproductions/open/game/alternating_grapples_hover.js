@@ -1,6 +1,7 @@
 // Two players at the same position who grapple each other in turn hover without limit. `grapple` keeps a body's fall only if it
 // has to pull the target; a carried body otherwise ends with a vertical speed of 0, which gives its next report 0.5 s in the air.
 // They leave a roof at z = 20, and report that height for 6 s. --control omits the grapples.
+// Needs an idle machine.
 import { IS_CONTROL, expectAtMost, sleep } from "../../harness/index.js";
 import { makeBox, makePlane, startLevelCity } from "../../harness/levels.js";
 

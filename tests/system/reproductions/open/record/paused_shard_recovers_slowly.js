@@ -2,6 +2,7 @@
 // second in each accept queue. After the pause each replica first serves all of them, so input waits over 5 s.
 // --control kills the replicas and starts them after the same 90 s.
 // Takes about 110 s.
+// Needs an idle machine.
 import { Cluster, IS_CONTROL, callAction, expectAtMost, sleep, teleportPlayer } from "../../harness/index.js";
 
 const cluster = await Cluster.start({ shardCount: 4, nodeCount: 8, gatewayCount: 3 });
