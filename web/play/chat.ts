@@ -79,8 +79,7 @@ export class Chat {
     }
     const target =
       this.#scene.selected ??
-      findNearest(client, "prop") ??
-      findNearest(client, "player_character", "player_vehicle", "shop", "container", "door");
+      findNearest(client, "prop", "player_character", "player_vehicle", "shop", "container", "door");
     return actions.call(command, parseArguments(rest), target);
   }
 

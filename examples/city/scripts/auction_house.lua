@@ -20,6 +20,11 @@ nimbara.define_action("auction", function(seller, arguments)
   return listing
 end)
 
+-- Staff can return a stolen item from its listing.
+local function is_empty(listing)
+  return not listing.is_accessible or #listing.items == 0
+end
+
 -- With item=, the cheapest listings of that type; otherwise the player's own.
 nimbara.define_action("listings", function(player, arguments)
   local index, equal = "by_seller", {seller = player}
@@ -27,6 +32,7 @@ nimbara.define_action("listings", function(player, arguments)
     index, equal = "by_price", {item_type = check.get_text(arguments, "item", 64)}
   end
   return list_page("listing", index, {equal = equal}, arguments, function(entry)
+    if index == "by_price" and is_empty(entry.object) then return end
     return {listing = entry.object, item = entry.fields.item_type, price = entry.fields.price}
   end)
 end)
@@ -38,13 +44,13 @@ nimbara.define_action("buyout", function(buyer, arguments)
   if type(listing) ~= "userdata" or not listing.is_accessible or listing.type ~= "listing" then
     nimbara.refuse("no such listing")
   end
-  if listing.fields.seller ~= buyer then
-    nimbara.send_message(buyer, listing.fields.seller, "sale", {money = listing.fields.price, arguments = listing.fields.item_type})
+  local seller, price = listing.fields.seller, listing.fields.price
+  if seller ~= buyer then
+    if is_empty(listing) or seller.is_deleted then nimbara.refuse("that listing is no longer on sale") end
+    -- Money in a message would return to the buyer if the seller is deleted before the delivery.
+    nimbara.transfer_money(buyer, seller, price)
+    notify(seller, ("Sold: %s for $%d"):format(listing.fields.item_type, price))
   end
   for _, item in ipairs(listing.items) do nimbara.transfer_item(item, listing, buyer) end
   nimbara.delete_object(listing)
-end)
-
-nimbara.on_message("sale", function(seller, message)
-  notify(seller, ("Sold: %s for $%d"):format(message.arguments, message.money))
 end)

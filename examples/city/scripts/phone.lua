@@ -10,15 +10,17 @@ local function claim_number(line)
   nimbara.claim_key(line, "phone:" .. math.random(MIN_NUMBER, MAX_NUMBER))
 end
 
-nimbara.on_create("character", function(player)
-  if player.fields.phone_number ~= 0 then return end -- It was imported.
+-- Not in on_create, which an imported character does not run. An import may also bring a number.
+nimbara.on_login(function(player)
+  if player.fields.phone_number ~= 0 or player.fields.has_claimed_number then return end
+  player.fields.has_claimed_number = true
   claim_number(nimbara.create_object("phone_line", {fields = {owner = player}}))
 end)
 
 -- The outcome of a claim comes later, because another node may claim the same key meanwhile.
 nimbara.on_key_claim(function(line, key, is_claimed)
   local number = key:match("^phone:(%d+)$")
-  if number == nil then return end -- Another script's key.
+  if number == nil or line.fields.owner == nil then return end -- Another script's key, or an erased user's.
   if not is_claimed then return claim_number(line) end
   nimbara.send_message(line, line.fields.owner, "phone_number", {arguments = tonumber(number)})
 end)
@@ -42,7 +44,8 @@ nimbara.define_action("text", function(player, arguments)
 end)
 
 nimbara.on_message("forward_text", function(line, message)
-  nimbara.send_message(line, line.fields.owner, "text", {arguments = message.arguments})
+  local owner = line.fields.owner or nimbara.refuse("the number's user was erased")
+  nimbara.send_message(line, owner, "text", {arguments = message.arguments})
 end)
 
 -- A message also reaches an offline character. An event does not, so the inbox keeps the text.

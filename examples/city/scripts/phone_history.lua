@@ -25,6 +25,7 @@ nimbara.on_message("text", function(player, message)
 end)
 
 nimbara.define_action("history", function(player, arguments)
+  if player.fields.phone_number == 0 then nimbara.refuse("you have no phone number yet") end
   local conversation = name_conversation(player.fields.phone_number, check.get_integer(arguments, "with", 1000000, 9999999))
   local options = {equal = {conversation = conversation}, is_descending = true}
   return list_page("stored_text", "by_conversation", options, arguments, function(entry)

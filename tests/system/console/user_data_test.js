@@ -41,7 +41,7 @@ async function searchCity(city, text) {
 async function expectErased(city) {
   assert.deepEqual(await searchCity(city, MARK), []);
   assert.deepEqual(await searchCity(city, KEPT_MARK), ["export.sqlite", "history.sqlite", "console.sqlite"]);
-  const officer = new Player(city, "zoe");
+  const officer = new Player(city, "guest:zoe");
   await officer.logIn();
   try {
     assert.equal(officer.client.worldFields.weather, "rain");
@@ -56,7 +56,7 @@ async function expectErased(city) {
 
 await test("a user's data", async (context) => {
   const [city, restoredCity] = [new LocalCity(), new LocalCity()];
-  const [user, officer] = [new Player(city, ACCOUNT), new Player(city, "zoe")];
+  const [user, officer] = [new Player(city, ACCOUNT), new Player(city, "guest:zoe")];
   const backup = `${city.directory}/backups/before.backup`;
   context.after(async () => {
     await Promise.all([user, officer].map(({ client }) => client?.logout()));
@@ -89,7 +89,7 @@ await test("a user's data", async (context) => {
     await officer.callAction("text", { to: 5550117, text: KEPT_MARK });
     await runStaffCommand(city, "revive", ACCOUNT, "--character", "1", "--reason", `${MARK} reason`);
     await runStaffCommand(city, "token", ACCOUNT);
-    await runStaffCommand(city, "revive", "zoe", "--reason", KEPT_MARK);
+    await runStaffCommand(city, "revive", "guest:zoe", "--reason", KEPT_MARK);
     const profile = JSON.parse(await requireCommand("profile", city.directory, "--json")).find(({ handler }) => handler.includes("'history'"));
     assert.ok(profile.call_count === 1 && profile.rerun_count >= 1 && profile.time_ms > 0, JSON.stringify(profile));
   });
