@@ -5,7 +5,7 @@
 // 1. `apply` stores the chunks that shard 0 lacks. A shard refuses a definition unless it has every
 //    chunk, and an accepted one drops the chunks that it does not name.
 // 2. Each other shard's ChunkCopier copies the chunks into its own log, and then the definition.
-// 3. Nodes and gateways load their assets here. A node keeps its former levels and scripts until
+// 3. Nodes and gateways load their assets here. A node keeps its former terrain and scripts until
 //    then, and a new one gets no partition, so a failover loads nothing. A new gateway refuses
 //    inspections in an instance until it has the triangles.
 #include "level_client/level_loader.h"
@@ -29,6 +29,13 @@ std::string make_file_name(const proto::Asset& model) {
 bool are_levels_equal(const proto::Level& first, const proto::Level& second) {
   return first.instance() == second.instance() && first.model().hash() == second.model().hash() &&
          make_geometry_key(first) == make_geometry_key(second);
+}
+
+std::map<InstanceId, std::string> collect_collision_hashes(std::span<const proto::Level> levels) {
+  std::map<InstanceId, std::string> hashes;
+  for (const proto::Level& level : levels)
+    hashes[InstanceId{level.instance()}] = level.collision().hash();
+  return hashes;
 }
 
 level::LoadedLevel decode_geometry(const proto::Level& level, const assets::ChunkMap& chunks) {
@@ -106,6 +113,10 @@ void LevelLoader::request_levels(const proto::WorldDefinition& definition) {
   start_next_job();
 }
 
+bool LevelLoader::has_requested_collision() const {
+  return collision_hashes_ == collect_collision_hashes(requested_levels_);
+}
+
 Instant LevelLoader::poll() {
   // Unmapping a large asset takes milliseconds. The callers have dropped their references by now.
   if (!unused_assets_.geometries.empty() || !unused_assets_.models.empty()) {
@@ -149,6 +160,7 @@ void LevelLoader::install_geometry() {
     assets_.geometries.insert(unused_assets_.geometries.extract(key));
     levels_[InstanceId{level.instance()}] = assets_.geometries.at(key);
   }
+  collision_hashes_ = collect_collision_hashes(requested_levels_);
   has_installed_geometry_ = true;
 }
 

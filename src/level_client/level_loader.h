@@ -23,6 +23,8 @@ class LevelLoader {
   // The latest geometry that was loaded whole. Before the first, each requested instance has a
   // level without members.
   [[nodiscard]] const level::LevelSet& get_levels() const { return levels_; }
+  // Returns whether those levels have the instances and the triangles of the latest request.
+  [[nodiscard]] bool has_requested_collision() const;
   // The hashes of the models that those levels have, on a gateway.
   [[nodiscard]] const std::map<InstanceId, std::string>& get_model_hashes() const {
     return model_hashes_;
@@ -58,6 +60,7 @@ class LevelLoader {
   DecodedAssets assets_;
   DecodedAssets unused_assets_;  // Until the next poll.
   level::LevelSet levels_;
+  std::map<InstanceId, std::string> collision_hashes_;  // Those of levels_.
   std::map<InstanceId, std::string> model_hashes_;
   bool has_installed_geometry_ = false;
   bool has_changed_ = false;

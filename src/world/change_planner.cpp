@@ -137,12 +137,15 @@ void require_definition_version(proto::ObjectData& data, std::uint64_t version) 
   data.set_server_state(state.SerializeAsString());
 }
 
-// A node gets the new objects before it has loaded their scripts. New characters wait only for the
-// last edit of new_character.
+// A node gets the new objects before it has loaded their scripts and their level. New characters
+// wait only for the last edit of new_character.
 void require_edited_scripts(const proto::WorldDefinition& current,
                             proto::ChangeDefinition& change) {
   for (proto::Object& object : *change.mutable_new_objects()) {
-    if (object.holder() == 0 && !game::get_public_state(object.data()).type_name().empty())
+    const proto::PublicState state = game::get_public_state(object.data());
+    const proto::Kind kind = game::to_kind(object.data().kind());
+    const bool can_move = kind == proto::KIND_PLAYER_VEHICLE || game::is_npc(kind);
+    if (object.holder() == 0 && (can_move || !state.type_name().empty()))
       require_definition_version(*object.mutable_data(), current.version() + 1);
   }
   proto::ObjectData& character = *change.mutable_definition()->mutable_new_character();

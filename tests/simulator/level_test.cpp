@@ -379,6 +379,39 @@ TEST_P(LevelTest, NpcWalksFromTheHillToTheRoofOnOnePathDespiteFaults) {
   });
 }
 
+TEST_P(LevelTest, PlacementsInEveryDistrictWaitForTheirLevel) {
+  LevelCity run(1, GetParam());
+  const auto apply_ground = [&](double z_m, const std::string& placements) {
+    std::array<level::ColoredMesh, 1> meshes{{{"Ground"}}};
+    level::append_box_triangles(
+        {make_raised_pose(0, 0, z_m - 1).position, make_raised_pose(256, 256, z_m).position},
+        meshes[0].triangles);
+    const auto [world, chunks] =
+        build_world({{"world.toml",
+                      "bounds_m = [0, 0, 256, 256]\nspawn_points = [{ position_m = [10, 10] }]\n"
+                      "level = { file = 'city.glb', has_navmesh = false }\n[placements]\n" +
+                          placements}},
+                    level::write_glb(meshes));
+    run.apply_world(world, chunks);
+  };
+  apply_ground(0, "");
+  // The other shards get the placements before they have copied the chunks and the definition.
+  std::string placements;
+  for (const int x_m : {20, 230}) {
+    for (const int y_m : {20, 230}) {
+      placements += fmt::format(
+          "car_{0}_{1} = {{ type = 'vehicle', position_m = [{0}, {1}, 3], unique_key = '{0} {1}' "
+          "}}\n",
+          x_m, y_m);
+    }
+  }
+  for (SimulatedHost* node : run.city.nodes) node->background_delay = {1s, 1s};
+  apply_ground(3, placements);
+  run.run_for(2s);
+  for (const char* key : {"20 20", "20 230", "230 20", "230 230"})
+    EXPECT_EQ(run.find_object(run.get_id(key))->pose.position.z, to_quanta(3)) << key;
+}
+
 TEST_P(LevelTest, FloorBlocksReachInspectionAndAttacksAndSeparatesZones) {
   LevelCity run(1, GetParam());
   run.apply_level(1);

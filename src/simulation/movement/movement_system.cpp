@@ -64,7 +64,19 @@ MovementSystem::MovementSystem(SessionContext& context, PartitionWriter& writer,
 void MovementSystem::adopt_root(const Object& root, Slot covered_slot, bool is_advanced) {
   get_state(root) = {.is_advanced = is_advanced, .covered_slot = covered_slot};
   for (IndexSet* indexes : {&npcs_, &late_npcs_}) indexes->erase_index(store_.get_index(root));
+  require_terrain(root);
   refresh_root(root);
+}
+
+void MovementSystem::require_terrain(const Object& root) {
+  std::uint64_t version = context_.definition.version();
+  const proto::Kind kind = game::get_kind(root);
+  if (kind == proto::KIND_PLAYER_VEHICLE || game::is_npc(kind)) {
+    // A placement can reach its district before its definition does.
+    const proto::ScriptState state = game::get_server_state(*root.data).script();
+    if (!state.is_initialized()) version = std::max(version, state.definition_version());
+  }
+  if (version > context_.terrain_version) awaited_terrain_versions_[root.id] = version;
 }
 
 void MovementSystem::refresh_root(const Object& root) {
@@ -79,7 +91,8 @@ void MovementSystem::refresh_root(const Object& root) {
     get_state(root).is_stopped |= game::get_health(public_state) == 0;
     add_npc(root);
   } else if ((kind != proto::KIND_PLAYER_CHARACTER && root.pose.velocity != Vector3{}) ||
-             (kind == proto::KIND_PLAYER_VEHICLE && has_level(root))) {
+             (kind == proto::KIND_PLAYER_VEHICLE &&
+              (has_level(root) || root.pose.position.z < 0))) {
     driverless_ids_.push_back(root.id);
   }
 }
@@ -88,6 +101,7 @@ void MovementSystem::release_root(ObjectId id) {
   writer_.get_obstacles().refresh_root(id);
   writer_.get_pose_history().release_root(id);
   suspended_ids_.erase(id);
+  awaited_terrain_versions_.erase(id);
 }
 
 std::map<Slot, std::vector<ObjectId>> MovementSystem::take_resumed_roots() {
@@ -164,14 +178,16 @@ void MovementSystem::start_pass(proto::BatchType type, Slot slot) {
   slot_ = slot;
   encoder_.start_step(type, to_number(context_.outbox.get_last_sequence()));
   ++pass_;
-  // The levels of a definition take effect later than its buildings, with its scripts.
+  // The types' limits take effect later than the terrain, with the scripts.
   const std::uint64_t version =
-      context_.definition.version() + context_.scripts.get_definition_version();
+      context_.terrain_version + context_.scripts.get_definition_version();
   if (std::exchange(definition_version_, version) == version) return;
+  std::erase_if(awaited_terrain_versions_,
+                [&](const auto& entry) { return entry.second <= context_.terrain_version; });
   for (RootState& state : states_) state.discard_plan();
-  if (context_.definition.levels().empty()) return;
   for (const Object& object : store_.get_elements()) {
-    if (object.id != ObjectId{} && game::get_kind(object) == proto::KIND_PLAYER_VEHICLE)
+    if (object.id != ObjectId{} && (has_level(object) || object.pose.position.z < 0) &&
+        game::get_kind(object) == proto::KIND_PLAYER_VEHICLE)
       driverless_ids_.push_back(object.id);
   }
 }
@@ -322,8 +338,23 @@ std::optional<MovementSystem::Motion> MovementSystem::steer_group(const game::St
       })) {
     return Motion{.has_route_ended = members_.size() == 1};
   }
-  return game::is_npc(game::get_kind(store_.get(steering.root))) ? steer_by_route(steering.root)
-                                                                 : steer_by_command(steering);
+  if (std::ranges::any_of(members_,
+                          [&](ObjectId id) { return awaited_terrain_versions_.contains(id); })) {
+    return Motion{};
+  }
+  const Object& root = store_.get(steering.root);
+  if (const std::int32_t depth = get_floor_depth(root); depth > 0) {
+    driverless_ids_.push_back(root.id);  // For the row that stops it.
+    return Motion{.displacement = {0, 0, depth}};
+  }
+  return game::is_npc(game::get_kind(root)) ? steer_by_route(steering.root)
+                                            : steer_by_command(steering);
+}
+
+std::int32_t MovementSystem::get_floor_depth(const Object& steering_root) const {
+  const Pose& pose = steering_root.pose;
+  return pose.position.z >= 0 ? 0
+                              : context_.terrain.get_floor_height(pose.instance) - pose.position.z;
 }
 
 std::optional<MovementSystem::Motion> MovementSystem::steer_by_command(

@@ -33,6 +33,9 @@ class MovementSystem {
   [[nodiscard]] std::map<Slot, std::vector<ObjectId>> take_resumed_roots();
   // Call it after a transaction has created or changed a root.
   void refresh_root(const Object& root);
+  // Call it when a root gets a position other than by a step. That may be on a level that the node
+  // has yet to load, so its group stands still until then.
+  void require_terrain(const Object& root);
   void release_root(ObjectId id);
   // Returns the `covered_slot` of the root's adoption, the slot that it has stepped early, or the
   // last slot before its suspension.
@@ -99,6 +102,8 @@ class MovementSystem {
   // Both return nothing if the step must wait for doors.
   [[nodiscard]] std::optional<Motion> steer_group(const game::Steering& steering);
   [[nodiscard]] std::optional<Motion> steer_by_command(const game::Steering& steering);
+  // Returns how far the group must rise to be above a floor that an edit has raised.
+  [[nodiscard]] std::int32_t get_floor_depth(const Object& steering_root) const;
   [[nodiscard]] SpeedLimit get_speed_limit(const Object& root) const;
   // Both complete `motion`, which has the driver's command, if any.
   [[nodiscard]] std::optional<Motion> steer_among_boxes(Motion motion, SpeedLimit limit);
@@ -135,6 +140,8 @@ class MovementSystem {
   IndexSet npcs_;                      // Those with a route. The next step drops outdated indexes.
   IndexSet late_npcs_;  // Those that the latest step_early omitted, or that were added since.
   std::set<ObjectId> suspended_ids_;
+  // The SessionContext::terrain_version that a root waits for.
+  std::map<ObjectId, std::uint64_t> awaited_terrain_versions_;
   std::vector<ObjectId> driverless_ids_;  // Roots that may need a row that stops them, or may fall.
 
   // Buffers for the group that step_group is moving.

@@ -250,6 +250,7 @@ void Partition::refresh_changed_roots() {
     }
     script_costs_.update_cost(changed.id);
     inputs_.refresh_character(*root, changed.is_repositioned);
+    if (changed.is_repositioned || changed.is_created) movement_.require_terrain(*root);
     movement_.refresh_root(*root);
     planner_.check_position(*root);
     refresh_scripts(*root);

@@ -146,16 +146,22 @@ void Session::handle_definition(const proto::WorldDefinition& definition) {
 
 void Session::start_level_load() {
   levels_.request_levels(context_.definition);
-  context_.terrain = game::Terrain(context_.definition, levels_.get_levels());
+  if (levels_.has_requested_collision()) install_terrain();
   is_awaiting_levels_ = true;
   finish_level_load();
+}
+
+// The floor, the buildings and the bounds change together with the triangles.
+void Session::install_terrain() {
+  context_.terrain = game::Terrain(context_.definition, levels_.get_levels());
+  context_.terrain_version = context_.definition.version();
 }
 
 // The scripts load afterwards, so they and the version that the node reports imply the levels.
 void Session::finish_level_load() {
   if (!is_awaiting_levels_ || !levels_.is_complete()) return;
   is_awaiting_levels_ = false;
-  context_.terrain.set_levels(levels_.get_levels());
+  install_terrain();
   context_.scripts.start_load(context_.environment, context_.definition);
   finish_script_load();
 }

@@ -45,6 +45,7 @@ class Session {
  private:
   void dispatch_message(proto::FromReplica& message);
   void start_level_load();
+  void install_terrain();
   void finish_level_load();
   void finish_script_load();
   void handle_definition(const proto::WorldDefinition& definition);

@@ -329,9 +329,10 @@ void PartitionWriter::note_changed_root(const TouchedObject& touched) {
   obstacles_.refresh_root(touched.id);
   // The next transaction may run before the partition takes changed_roots_.
   if (!touched.before) creation_gate_.refresh_root(*object, CreationGate::Cause::creation);
-  changed_roots_.push_back(
-      {touched.id, after != nullptr && (after->pose.position != object->pose.position ||
-                                        after->pose.instance != object->pose.instance)});
+  changed_roots_.push_back({touched.id,
+                            after != nullptr && (after->pose.position != object->pose.position ||
+                                                 after->pose.instance != object->pose.instance),
+                            !touched.before});
   if (after != nullptr && changed_roots_.back().is_repositioned) pose_history_.restart_root(*after);
   if (unsent_roots_.insert(touched.id).second && touched.before) {
     proto::Fence& fence = *batch_.add_fences();

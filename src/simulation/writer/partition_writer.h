@@ -20,6 +20,7 @@ class PartitionWriter {
   struct ChangedRoot {
     ObjectId id{};  // No longer in the store if it was deleted.
     bool is_repositioned = false;
+    bool is_created = false;
   };
 
   // Called after a transaction has put these visible roots beyond eviction_margin, or a door

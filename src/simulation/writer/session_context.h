@@ -29,6 +29,8 @@ struct SessionContext {
   proto::WorldDefinition definition;
   Outbox outbox;
   game::Terrain terrain{definition};
+  // The definition that `terrain` is from. It lags while the node loads a level's triangles.
+  std::uint64_t terrain_version = 0;
   game::Content content{definition};  // That of the running scripts.
   ScriptLibrary scripts;
   bool are_gateways_overloaded = false;  // As in the latest HeartbeatReply.

@@ -94,5 +94,14 @@ TEST_F(HealthTest, RespawnEndsTheMotion) {
   EXPECT_EQ(decode_motion(store_.get(bob)).momentum_step_count, 0U);
 }
 
+TEST_F(HealthTest, SpawnPointBelowTheFloorRespawnsOnIt) {
+  definition_.add_levels()->set_floor_height(to_quanta(-2));
+  definition_.mutable_spawn_points(0)->mutable_position()->set_z(to_quanta(-3));
+  run_rule(alice, [](Transaction& transaction) { change_health(transaction, bob, -100, alice); });
+  world_time_ += respawn_delay;
+  EXPECT_EQ(run_as(bob, {}, "respawn {}"), proto::RESULT_OK);
+  EXPECT_EQ(store_.get(bob).pose.position.z, to_quanta(-2));
+}
+
 }  // namespace
 }  // namespace nimbara::game

@@ -1,5 +1,6 @@
 // Moves and pose reports through a node, on a level and under the limits of types.
 #include "tests/unit/simulation/script_fixture.h"
+#include "tools/world/generated_level.h"
 
 namespace nimbara::simulation {
 namespace {
@@ -47,6 +48,33 @@ class LevelMovementTest : public ScriptFixture {
     EXPECT_TRUE(cluster_.run_until(
         [&] { return get_object(alice_).last_move_sequence == last_move_sequence_; }, 1s));
     return get_object(alice_).pose.position == make_pose(x_m, 100, z_m).position;
+  }
+
+  // Returns once the nodes have the definition. Without triangles, it removes the level.
+  void replace_level(const std::vector<level::Triangle>& triangles) {
+    proto::CreateWorld world;
+    if (!triangles.empty()) bench::add_level(triangles, world);
+    for (const std::string& chunk : world.asset_chunks()) {
+      proto::Record record;
+      record.mutable_store_chunk()->set_data(chunk);
+      run_on_leader([record](FakeLeader& leader) { leader.propose(record); });
+    }
+    proto::WorldDefinition definition = definition_;
+    definition.set_version(definition.version() + 1);
+    *definition.mutable_levels() = world.definition().levels();
+    install_definition(definition);
+  }
+
+  static std::vector<level::Triangle> make_boxes(const std::vector<std::pair<Pose, Pose>>& boxes) {
+    std::vector<level::Triangle> triangles;
+    for (const auto& [min, max] : boxes)
+      level::append_box_triangles({min.position, max.position}, triangles);
+    return triangles;
+  }
+
+  void teleport_alice(double x_m, double z_m) {
+    ASSERT_EQ(run_action(alice_, game::make_teleport_action({}, make_pose(x_m, 100, z_m))),
+              proto::RESULT_OK);
   }
 
   ObjectId add_car(double z_m = 0) {
@@ -243,6 +271,51 @@ TEST_F(LevelMovementTest, FlyingVehicleHoversUntilItsDriverLeaves) {
   cluster_.run_for(3s);
   EXPECT_NEAR(get_z_m(car), 0, 0.3);
   EXPECT_EQ(get_z_m(alice_), 0);
+}
+
+TEST_F(LevelMovementTest, BodiesStayOnTheFormerFloorWhileADeeperLevelLoads) {
+  const ObjectId car = add_car();
+  add_level(make_boxes({{make_pose(100, 100), make_pose(110, 110, 5)}}));
+  start_with_content("");
+  west_host_.background_delay = {2s, 2s};
+  replace_level(make_boxes({{make_pose(0, 0, -20), make_pose(1'000, 200, 0)}}));
+  move_for(1s, {-2'000, 0, 0});
+  EXPECT_NEAR(get_x_m(alice_), 483, 0.2);
+  cluster_.run_for(5s);
+  EXPECT_EQ(get_z_m(alice_), 0);
+  EXPECT_EQ(get_z_m(car), 0);
+}
+
+// Each teleport names a position on the new level. The first one is also a handoff.
+TEST_F(LevelMovementTest, BodyThatArrivesDuringALoadWaitsForTheLevel) {
+  start_on_level();
+  east_host_.background_delay = {2s, 2s};
+  replace_level(make_boxes({{make_pose(0, 0, 7), make_pose(1'000, 200, 8)}}));
+  teleport_alice(700, 8);
+  cluster_.run_for(5s);
+  EXPECT_EQ(get_z_m(alice_), 8);
+
+  east_host_.background_delay = {2s, 2s};
+  replace_level(make_boxes({{make_pose(0, 0, 17), make_pose(1'000, 200, 18)}}));
+  teleport_alice(710, 19);
+  cluster_.run_for(5s);
+  EXPECT_EQ(get_z_m(alice_), 18);
+}
+
+TEST_F(LevelMovementTest, RaisedFloorLiftsTheBodiesBelowIt) {
+  const ObjectId car = add_car(/*z_m=*/-30);
+  start_on_level();
+  teleport_alice(470, -30);
+  replace_level(make_boxes({{make_pose(0, 0, -0.4), make_pose(1'000, 200, -0.3)}}));
+  move_for(1s, {-2'000, 0, 0});
+  EXPECT_NEAR(get_x_m(alice_), 468, 0.2);
+  EXPECT_NEAR(get_z_m(alice_), -0.3, 0.01);
+  EXPECT_NEAR(get_z_m(car), -0.3, 0.01);
+
+  replace_level({});
+  cluster_.run_for(500ms);
+  EXPECT_EQ(get_z_m(alice_), 0);
+  EXPECT_EQ(get_z_m(car), 0);
 }
 
 TEST_F(LevelMovementTest, TypeSetsSpeedAndFlightWithoutALevel) {

@@ -1,0 +1,13 @@
+# A raised floor trapped the bodies below it
+
+- **Found by** an independent model tester of the game's rules.
+- **Symptom.** After an edit filled a pit, a player who had logged out there could not move. After the removal of a
+  level, a player stayed at z = -0.3, and walked under buildings. A spawn point below a raised floor made every `respawn`
+  fail.
+- **Cause.** Nothing restored the invariant that a body is above its instance's floor. The capsule's lift was rejected
+  because it crossed the ground, and `teleport` refuses a position below the floor.
+- **Fix.** A group whose steering root is below the floor spends one step on rising to it, with or without a level.
+  `respawn` raises the spawn point likewise.
+- **Rejected.** Lifting a body onto whatever surface is above it. Nothing saved distinguishes it from a body under a
+  bridge, or from one that has flown under a locked room.
+- **Tests.** `LevelMovementTest.RaisedFloorLiftsTheBodiesBelowIt` and `HealthTest.SpawnPointBelowTheFloorRespawnsOnIt`.
