@@ -193,7 +193,8 @@ std::optional<PlannedChange> make_change(const World& world, const proto::WorldD
   }
   proto::WorldDefinition& definition = *plan.change.mutable_definition() = world.definition;
   inherit_type_history(current_content, content, plan.change);
-  if (!content.scripts().empty()) require_edited_scripts(current, plan.change);
+  if (!content.scripts().empty() || !definition.levels().empty())
+    require_edited_scripts(current, plan.change);
   definition.set_content(content.SerializeAsString());
   definition.set_shard(current.shard());
   *definition.mutable_districts() = current.districts();
