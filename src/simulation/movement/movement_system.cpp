@@ -6,6 +6,7 @@
 #include "game/actions/loans.h"
 #include "game/actions/login.h"
 #include "game/actions/presence_queue.h"
+#include "game/space/raycast.h"
 #include "game/space/speed.h"
 #include "game/transaction/objects.h"
 #include "protocol/codec/conversions.h"
@@ -353,8 +354,10 @@ std::optional<MovementSystem::Motion> MovementSystem::steer_group(const game::St
 
 std::int32_t MovementSystem::get_floor_depth(const Object& steering_root) const {
   const Pose& pose = steering_root.pose;
-  return pose.position.z >= 0 ? 0
-                              : context_.terrain.get_floor_height(pose.instance) - pose.position.z;
+  if (pose.position.z >= 0 || pose.position.z >= context_.terrain.get_floor_height(pose.instance))
+    return 0;
+  std::size_t test_count = 0;
+  return game::find_ground_height(context_.terrain, pose, test_count) - pose.position.z;
 }
 
 std::optional<MovementSystem::Motion> MovementSystem::steer_by_command(

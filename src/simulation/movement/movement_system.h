@@ -102,7 +102,8 @@ class MovementSystem {
   // Both return nothing if the step must wait for doors.
   [[nodiscard]] std::optional<Motion> steer_group(const game::Steering& steering);
   [[nodiscard]] std::optional<Motion> steer_by_command(const game::Steering& steering);
-  // Returns how far the group must rise to be above a floor that an edit has raised.
+  // Returns how far the group must rise to stand on the ground, if an edit has raised the floor
+  // above it.
   [[nodiscard]] std::int32_t get_floor_depth(const Object& steering_root) const;
   [[nodiscard]] SpeedLimit get_speed_limit(const Object& root) const;
   // Both complete `motion`, which has the driver's command, if any.
