@@ -5,7 +5,7 @@
 **Cause.** `on_create` claimed the number, and an imported character does not run it. The default 0 then served as a
 number in the key of a conversation.
 
-**Fix.** `on_login` claims a number once for a character that has none, and `/history` refuses until it has arrived.
+**Fix.** `on_login` also claims a number once for a character that has none, and `/history` refuses until it has arrived.
 
 **Test.** `tests/system/reproductions/fixed/example_city/example_imported_characters_share_number.js`.
 

@@ -10,12 +10,14 @@ local function claim_number(line)
   nimbara.claim_key(line, "phone:" .. math.random(MIN_NUMBER, MAX_NUMBER))
 end
 
--- Not in on_create, which an imported character does not run. An import may also bring a number.
-nimbara.on_login(function(player)
+local function create_line(player)
   if player.fields.phone_number ~= 0 or player.fields.has_claimed_number then return end
   player.fields.has_claimed_number = true
   claim_number(nimbara.create_object("phone_line", {fields = {owner = player}}))
-end)
+end
+
+nimbara.on_create("character", create_line)
+nimbara.on_login(create_line) -- An imported character runs no on_create, and may lack a number.
 
 -- The outcome of a claim comes later, because another node may claim the same key meanwhile.
 nimbara.on_key_claim(function(line, key, is_claimed)
