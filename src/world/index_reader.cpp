@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "game/transaction/recent_transfers.h"
 #include "index/index_key.h"
 
 namespace nimbara::world {
@@ -52,10 +51,6 @@ void read_index(Section& section, proto::TypeDefinition& type) {
 
 void read_index_definitions(Section& section, proto::TypeDefinition& type) {
   section.visit_named_tables("indexes", [&](Section& index) { read_index(index, type); });
-  if (type.kind() == proto::KIND_ITEM) return;
-  type.set_recent_transfer_count(
-      section.read_integer("recent_transfer_count", {0, game::max_recent_transfer_count})
-          .value_or(0));
 }
 
 }  // namespace nimbara::world

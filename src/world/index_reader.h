@@ -6,7 +6,7 @@
 
 namespace nimbara::world {
 
-// Reads the table `indexes` and the key `recent_transfer_count`. `type` has its kind and fields.
+// Reads the table `indexes`. `type` has its kind and fields.
 void read_index_definitions(Section& section, proto::TypeDefinition& type);
 
 }  // namespace nimbara::world

@@ -8,6 +8,7 @@
 #include "core/limits.h"
 #include "game/transaction/content.h"
 #include "game/transaction/objects.h"
+#include "game/transaction/recent_transfers.h"
 #include "protocol/codec/conversions.h"
 #include "world/index_reader.h"
 
@@ -108,6 +109,10 @@ proto::TypeDefinition ObjectReader::read_type(TypeSections& sections) {
   if (type.kind() == proto::KIND_ITEM) {
     type.set_max_stack_size(
         section.read_integer("max_stack_size", {1, max_stack_size}).value_or(1));
+  } else {
+    type.set_recent_transfer_count(
+        section.read_integer("recent_transfer_count", {0, game::max_recent_transfer_count})
+            .value_or(0));
   }
   if (is_any_of(type.kind(), {proto::KIND_PLAYER_CHARACTER, proto::KIND_PLAYER_VEHICLE}))
     read_movement_limits(section, type);
