@@ -1,5 +1,5 @@
-// The public states that have a field which the latest definition does not define as public. The
-// copy from a stalled feed keeps such a value after its node has removed it.
+// The objects with a field in a section that the latest definition does not permit for it. The copy
+// from a stalled feed keeps such a value, and so does an object whose node is down.
 #pragma once
 
 #include "core/containers.h"
@@ -13,10 +13,12 @@ class FieldFilter {
   void set_definition(const proto::WorldDefinition& definition) {
     content_ = game::Content(definition);
   }
-  // Returns whether the public state that clients may receive of an unchanged `object` is new.
+  // Returns whether the state that clients may receive of an unchanged `object` is new.
   bool update_object(const Object& object);
+  // `before` is nullptr for a new object.
+  void handle_upsert(const Object& object, const Object* before);
   void remove_object(const Object& object) { filtered_data_.erase(object.id); }
-  // The result has the kind, the links, and the public state that clients may receive.
+  // Returns the data without the fields that clients must not receive.
   [[nodiscard]] const std::shared_ptr<const proto::ObjectData>& get_filtered_data(
       const Object& object) const;
 

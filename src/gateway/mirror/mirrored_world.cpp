@@ -6,6 +6,8 @@ void MirroredWorld::install_definition(const proto::WorldDefinition& definition)
   field_filter_.set_definition(definition);
   for (const Object& object : get_store().get_elements()) {
     if (object.id == ObjectId{} || !field_filter_.update_object(object)) continue;
+    mark_holder_changed(object.id);
+    mark_holder_changed(object.holder);
     // The tick is unchanged, and only a record may repeat a tick.
     tiles_.remove_object(get_store().get_index(object));
     tiles_.record_change(get_store().get_index(object));
@@ -50,8 +52,7 @@ void MirroredWorld::handle_upsert(ObjectIndex index, const Object* before) {
        (incremental_shard_ && mirror_.get_merged_store().get_source(index) == incremental_shard_));
   if (!is_continuous) objects_[index].continuity_id = ++last_continuity_id_;
   doors_.update_object(object);
-  if (before == nullptr || !has_same_details(*before->data, *object.data))
-    field_filter_.update_object(object);
+  field_filter_.handle_upsert(object, before);
   holder_revisions_[index] = ++last_holder_revision_;
   mark_holder_changed(object.holder);
   if (before != nullptr) mark_holder_changed(before->holder);

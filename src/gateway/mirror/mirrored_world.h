@@ -40,6 +40,10 @@ class MirroredWorld final : private MirrorObserver {
   [[nodiscard]] const std::string& get_client_public_state(const Object& object) const {
     return field_filter_.get_filtered_data(object)->public_state();
   }
+  [[nodiscard]] const std::shared_ptr<const proto::ObjectData>& get_client_data(
+      const Object& object) const {
+    return field_filter_.get_filtered_data(object);
+  }
   // Changes with the object's data and with the objects that it holds directly.
   [[nodiscard]] std::uint64_t get_holder_revision(const Object& holder) const {
     return holder_revisions_[get_store().get_index(holder)];

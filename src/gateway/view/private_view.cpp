@@ -70,7 +70,7 @@ std::optional<proto::ItemChanges> SentContents::take_changes(const MirroredWorld
   proto::ItemChanges changes;
   if (has_changed) {
     const bool is_limited = is_throttled && has_large_contents(world.get_store(), holder.id);
-    write_changed_items(world.get_store(), holder.id,
+    write_changed_items(world, holder.id,
                         is_limited ? max_throttled_changed_byte_count : max_changed_byte_count,
                         changes);
   }
@@ -83,8 +83,9 @@ std::optional<proto::ItemChanges> SentContents::take_changes(const MirroredWorld
   return changes;
 }
 
-void SentContents::write_changed_items(const ObjectStore& store, ObjectId holder,
+void SentContents::write_changed_items(const MirroredWorld& world, ObjectId holder,
                                        std::size_t max_byte_count, proto::ItemChanges& changes) {
+  const ObjectStore& store = world.get_store();
   const auto known_items = std::exchange(items_, {});
   auto known = known_items.begin();
   const auto write_removal = [&] {
@@ -93,7 +94,7 @@ void SentContents::write_changed_items(const ObjectStore& store, ObjectId holder
   };
   std::size_t byte_count = 0;
   for (const ObjectId id : store.get_held_ids(holder)) {
-    const ItemData& data = items_.emplace_back(id, store.get(id).data).second;
+    const ItemData& data = items_.emplace_back(id, world.get_client_data(store.get(id))).second;
     for (; known != known_items.end() && known->first < id; ++known) write_removal();
     const bool is_known = known != known_items.end() && known->first == id;
     const bool is_unchanged = is_known && are_items_equal(*known->second, *data);
@@ -195,7 +196,7 @@ void PrivateView::write_character(const Object& character, bool is_throttled, pr
   std::optional<proto::ItemChanges> changes =
       inventory_.take_changes(world_, character, is_throttled);
   if (!changes) return;
-  const proto::ObjectData& data = *character.data;
+  const proto::ObjectData& data = *world_.get_client_data(character);
   for (const proto::ActionResult& result : data.input().results()) {
     if (result.sequence() > sent_action_sequence_) *frame.add_results() = result;
   }
@@ -207,13 +208,13 @@ void PrivateView::write_character(const Object& character, bool is_throttled, pr
     change.set_controller_state(data.controller_state());
     *change.mutable_inventory() = std::move(*changes);
   }
-  sent_data_ = character.data;
+  sent_data_ = world_.get_client_data(character);
 }
 
 void PrivateView::write_lent_character(const Object& character, proto::Frame& frame) {
   proto::Frame::PrivateChange& change = *frame.mutable_private_change();
   change.set_balance(character.data->balance());
-  change.set_controller_state(character.data->controller_state());
+  change.set_controller_state(world_.get_client_data(character)->controller_state());
   change.mutable_inventory()->set_is_incomplete(true);
   *frame.mutable_results() = character.data->input().results();
   sent_action_sequence_ = character.data->input().last_action_sequence();

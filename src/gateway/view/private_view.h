@@ -31,7 +31,7 @@ class SentContents {
  private:
   using ItemData = std::shared_ptr<const proto::ObjectData>;
 
-  void write_changed_items(const ObjectStore& store, ObjectId holder, std::size_t max_byte_count,
+  void write_changed_items(const MirroredWorld& world, ObjectId holder, std::size_t max_byte_count,
                            proto::ItemChanges& changes);
   // Compares what write_item sends.
   [[nodiscard]] bool are_items_equal(const proto::ObjectData& first,
