@@ -65,11 +65,12 @@ void change_health(Transaction& transaction, ObjectId character, std::int64_t am
   if (health == 0 && !is_npc(get_kind(object))) start_respawn_delay(transaction, object);
   if (health > old_health) return;
   proto::Event event;
-  event.set_name(damage_event_name);
+  event.set_name("damage");
   event.set_payload(
       describe_damage(transaction.get_object(character), old_health - health, cause, hit)
           .SerializeAsString());
   transaction.emit_event(std::move(event));
+  if (health == 0) transaction.record_incapacitation(character);
 }
 
 void restore_health(Transaction& transaction, ObjectId character) {

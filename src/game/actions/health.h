@@ -5,8 +5,6 @@
 
 namespace nimbara::game {
 
-inline constexpr const char* damage_event_name = "damage";
-
 [[nodiscard]] bool has_health(proto::Kind kind);
 [[nodiscard]] std::uint32_t get_max_health(const proto::PublicState& state);
 [[nodiscard]] std::uint32_t get_health(const proto::PublicState& state);

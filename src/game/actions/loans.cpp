@@ -54,6 +54,16 @@ Object get_lent_root(const proto::Loan& loan, ObjectId id) {
       *std::ranges::lower_bound(loan.lent_roots(), to_number(id), {}, &proto::Object::id));
 }
 
+// The restore finds the borrower's changes by comparing with `lent`. It would miss an assignment of
+// the lent location or route, although the lender may have changed that value meanwhile.
+bool has_assigned_lent_motion(const Transaction& transaction, const Object& lent,
+                              const Object& borrowed) {
+  return (transaction.has_teleported(lent.id) && is_same_location(borrowed.pose, lent.pose)) ||
+         (transaction.has_assigned_route(lent.id) &&
+          google::protobuf::util::MessageDifferencer::Equals(
+              get_server_state(*borrowed.data).route(), get_server_state(*lent.data).route()));
+}
+
 // Up to the walking speed, momentum has no step count, and only replaces the move.
 bool has_started_momentum(const Object& lent, const Object& borrowed) {
   const CharacterMotion before = decode_motion(lent);
@@ -117,8 +127,10 @@ bool depends_on_lent_poses(const Transaction& transaction, const proto::Loan& lo
     if (transaction.has_read_pose(id)) is_pose_read = true;
     const Object* root = transaction.get_store().find(id);
     if (root == nullptr) continue;
+    const Object lent = get_lent_root(loan, id);
+    if (has_assigned_lent_motion(transaction, lent, *root)) return true;
     if (linked_ids.contains(id)) is_linked = true;
-    if (is_same_location(root->pose, get_lent_root(loan, id).pose)) keeps_lent_location = true;
+    if (is_same_location(root->pose, lent.pose)) keeps_lent_location = true;
     if (!is_same_location(root->pose, from_proto(copy.pose()))) is_teleported = true;
   }
   return (is_linked && keeps_lent_location) || (is_pose_read && is_teleported);

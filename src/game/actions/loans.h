@@ -14,7 +14,8 @@ void stop_for_loan(Transaction& transaction);
 [[nodiscard]] bool is_stopped_by_loan(const proto::ObjectData& data);
 
 // Returns whether the transaction is correct only if the lent group has not moved: it has linked a
-// root that keeps its position, or has teleported the group after a script has read its pose.
+// root that keeps its position, has teleported the group after a script has read its pose, or has
+// assigned the lent location or route.
 // `loan` is in its state before the transaction.
 [[nodiscard]] bool depends_on_lent_poses(const Transaction& transaction, const proto::Loan& loan);
 

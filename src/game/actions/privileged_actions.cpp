@@ -130,6 +130,7 @@ void teleport(Transaction& transaction, const Object& target, const Pose& destin
     pose.heading = destination.heading;
     require_in_bounds(transaction, pose);
     reposition_root(transaction, id, pose);
+    transaction.record_teleport(id);
   }
 }
 
@@ -137,6 +138,7 @@ void set_route(Transaction& transaction, const Object& npc, const proto::Route& 
   proto::ServerState state = get_server_state(*npc.data);
   *state.mutable_route() = validate_route(transaction, get_kind(npc), npc.pose.instance, route);
   transaction.set_state(npc.id, state);
+  transaction.record_route_assignment(npc.id);
 }
 
 ObjectId create_object(Transaction& transaction, const Object& holder,

@@ -282,6 +282,9 @@ void Transaction::roll_back(Savepoint savepoint) {
       savepoint.operation_count, record_.operations_size() - savepoint.operation_count);
   record_.mutable_events()->DeleteSubrange(savepoint.event_count,
                                            record_.events_size() - savepoint.event_count);
+  std::erase_if(incapacitations_, [&](const Incapacitation& incapacitation) {
+    return incapacitation.event_index >= savepoint.event_count;
+  });
   record_.mutable_world_fields()->DeleteSubrange(
       savepoint.world_field_count, record_.world_fields_size() - savepoint.world_field_count);
   for (const proto::Operation& operation : record_.operations()) {

@@ -99,6 +99,24 @@ class Transaction {
   // A script has read the root's pose, and may derive a teleport's destination from it.
   void record_pose_read(ObjectId root) { read_pose_ids_.insert(root); }
   [[nodiscard]] bool has_read_pose(ObjectId root) const { return read_pose_ids_.contains(root); }
+  // A rule has assigned the root's location or route, perhaps with the value that it already had.
+  void record_teleport(ObjectId root) { teleported_ids_.insert(root); }
+  [[nodiscard]] bool has_teleported(ObjectId root) const { return teleported_ids_.contains(root); }
+  void record_route_assignment(ObjectId npc) { routed_ids_.insert(npc); }
+  [[nodiscard]] bool has_assigned_route(ObjectId npc) const { return routed_ids_.contains(npc); }
+
+  // Damage has left `target` without health. The payload of that event describes the hit.
+  struct Incapacitation {
+    ObjectId target{};
+    int event_index = 0;
+  };
+  // Call it after emitting the damage event.
+  void record_incapacitation(ObjectId target) {
+    incapacitations_.push_back({target, record_.events_size() - 1});
+  }
+  [[nodiscard]] const std::vector<Incapacitation>& get_incapacitations() const {
+    return incapacitations_;
+  }
 
   // Assigns a new id to `object` and returns it.
   ObjectId create_object(proto::Object object);
@@ -158,6 +176,9 @@ class Transaction {
   std::uint32_t reserved_counter_ = 0;
   proto::Transaction record_;
   std::set<ObjectId> read_pose_ids_;
+  std::set<ObjectId> teleported_ids_;
+  std::set<ObjectId> routed_ids_;
+  std::vector<Incapacitation> incapacitations_;
 };
 
 }  // namespace nimbara::game

@@ -116,6 +116,7 @@ Outcome Runtime::invoke(game::Transaction& transaction, Host* host, HandlerType 
     invocation.call_guarded([&] {
       body(state, invocation, outcome.result);
       invocation.finish_handler();
+      require_incapacitation_capacity(transaction);
       if (transaction.get_record().ByteSizeLong() > max_change_byte_count) {
         sandbox_->abort(fmt::format("the handler's changes exceed the limit of {} bytes",
                                     max_change_byte_count));

@@ -99,13 +99,17 @@ class Runtime {
                                    const proto::MessagePayload::HealthChange& attack,
                                    std::span<const Vector3> path);
   // Both run no handler. They save a call in its subject, for retry_call, if a script handles it.
-  void queue_call(game::Transaction& transaction, HandlerType type, ObjectId subject,
-                  const proto::Value& argument) const;
+  void queue_violation(game::Transaction& transaction, ObjectId character,
+                       const proto::Value& description) const;
+  // Throws game::Refusal if a target would exceed max_incapacitation_call_count.
   void queue_incapacitations(game::Transaction& transaction) const;
 
  private:
   using Body = std::function<void(lua_State*, Invocation&, proto::ActionResult&)>;
 
+  void queue_call(game::Transaction& transaction, HandlerType type, ObjectId subject,
+                  const proto::Value& argument) const;
+  void require_incapacitation_capacity(const game::Transaction& transaction) const;
   // Undoes the changes of `body` if it fails.
   [[nodiscard]] Outcome invoke(game::Transaction& transaction, Host* host, HandlerType type,
                                const std::string& name, const Body& body);

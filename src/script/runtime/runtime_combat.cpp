@@ -8,15 +8,12 @@
 namespace nimbara::script {
 namespace {
 
-// Limits the calls of one type in one object. Only a handler that keeps failing lets them
-// accumulate.
-constexpr int max_queued_call_count = 4;
 constexpr double max_damage = std::numeric_limits<std::uint32_t>::max();
 
-const proto::Value& get_field(const proto::Value& table, std::string_view name) {
-  const auto& fields = table.table().fields();
-  const auto field = std::ranges::find(fields, name, &proto::Field::name);
-  return field == fields.end() ? proto::Value::default_instance() : field->value();
+std::int64_t count_kept_calls(const Object& subject, HandlerType type) {
+  const proto::ScriptState state = get_script_state(subject);
+  return std::ranges::count(state.failed_calls(), std::uint32_t{to_number(type)},
+                            &Call::handler_type);
 }
 
 }  // namespace
@@ -55,30 +52,41 @@ Outcome Runtime::run_attack(game::Transaction& transaction, Host& host,
 
 void Runtime::queue_call(game::Transaction& transaction, HandlerType type, ObjectId subject,
                          const proto::Value& argument) const {
-  if (!handlers_.has_any(type)) return;
-  const proto::ScriptState state = get_script_state(transaction.get_object(subject));
-  if (std::ranges::count(state.failed_calls(), std::uint32_t{to_number(type)},
-                         &Call::handler_type) >= max_queued_call_count)
-    return;
   Call call = make_call(type, "", subject, {argument});
   call.set_definition_version(definition_version_);
   add_kept_call(transaction, subject, std::move(call));
 }
 
+void Runtime::queue_violation(game::Transaction& transaction, ObjectId character,
+                              const proto::Value& description) const {
+  constexpr HandlerType type = HandlerType::movement_violation;
+  if (handlers_.has_any(type) &&
+      count_kept_calls(transaction.get_object(character), type) < max_violation_call_count)
+    queue_call(transaction, type, character, description);
+}
+
+void Runtime::require_incapacitation_capacity(const game::Transaction& transaction) const {
+  if (!handlers_.has_any(HandlerType::incapacitation)) return;
+  std::map<ObjectId, int> new_call_counts;
+  for (const auto& [id, event_index] : transaction.get_incapacitations()) {
+    const Object* target = transaction.get_store().find(id);
+    if (target == nullptr) continue;  // The transaction has deleted the NPC.
+    game::require_within_limit(
+        count_kept_calls(*target, HandlerType::incapacitation) + ++new_call_counts[id] <=
+            max_incapacitation_call_count,
+        "object {} has {} incapacitations whose on_incapacitation has not completed", to_number(id),
+        max_incapacitation_call_count);
+  }
+}
+
 void Runtime::queue_incapacitations(game::Transaction& transaction) const {
-  for (int index = 0; index < transaction.get_record().events_size(); ++index) {
-    const proto::Event& event = transaction.get_record().events(index);
+  if (!handlers_.has_any(HandlerType::incapacitation)) return;
+  require_incapacitation_capacity(transaction);
+  for (const auto& [target, event_index] : transaction.get_incapacitations()) {
+    if (!transaction.get_store().contains(target)) continue;
     proto::Value damage;
-    if (event.name() != game::damage_event_name || !damage.ParseFromString(event.payload()))
-      continue;
-    // A script may have emitted an event with that name, such as a copy for the players.
-    const proto::Value& health = get_field(damage, "health");
-    const Object* target =
-        transaction.get_store().find(ObjectId{get_field(damage, "target").object()});
-    if (event.audience_case() == proto::Event::AUDIENCE_NOT_SET && health.has_integer() &&
-        health.integer() == 0 && target != nullptr && game::has_health(game::get_kind(*target))) {
-      queue_call(transaction, HandlerType::incapacitation, target->id, damage);
-    }
+    damage.ParseFromString(transaction.get_record().events(event_index).payload());
+    queue_call(transaction, HandlerType::incapacitation, target, damage);
   }
 }
 

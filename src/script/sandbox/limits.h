@@ -37,6 +37,8 @@ inline constexpr std::size_t max_value_byte_count = 8'192;  // Serialized.
 // With the fields, these leave room in a state section for the built-in rules.
 inline constexpr std::size_t max_timer_byte_count = 4'096;
 inline constexpr int max_unfinished_claim_count = 16;
+inline constexpr int max_incapacitation_call_count = 16;
+inline constexpr int max_violation_call_count = 4;
 inline constexpr std::size_t max_return_call_byte_count = 8'192;
 // Beyond it, queued logins and zone changes keep their order only per zone.
 inline constexpr std::size_t max_ordered_change_byte_count = 6'144;

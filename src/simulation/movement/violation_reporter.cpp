@@ -20,8 +20,7 @@ void report_violation(const SessionContext& context, PartitionWriter& writer, Ob
     event.set_character(to_number(character));
     transaction.emit_event(std::move(event));
     if (const script::Runtime* runtime = context.scripts.get_runtime())
-      runtime->queue_call(transaction, script::HandlerType::movement_violation, character,
-                          description);
+      runtime->queue_violation(transaction, character, description);
   });
 }
 
