@@ -2,6 +2,7 @@
 // 30 s, so their handlers wait. When it returns, the replies saturate the node of district 0, which never catches up, and its
 // players' actions get no result. --control omits the pause.
 // Takes about 70 s.
+// Needs an idle machine.
 import { Cluster, IS_CONTROL, callAction, expectEqual, requireCommand, sleep } from "../../harness/index.js";
 import { trackInputDelay } from "../../harness/measurements.js";
 
