@@ -88,7 +88,7 @@ TEST_F(EventBudgetTest, TimersOfManyObjectsShareOneLimit) {
   EXPECT_LT(reader.read_feed({0, {"script_error"}, 1'000}).entries.size(), 200);
 }
 
-TEST_F(EventBudgetTest, KeepsEveryTransferOfABagButNotEveryRowOfItsContents) {
+TEST_F(EventBudgetTest, KeepsEveryTransferOfABagAndOfItsContents) {
   constexpr ObjectId bag{50};
   Entry move{.is_transfer = true,
              .name = "transfer.move",
@@ -98,10 +98,35 @@ TEST_F(EventBudgetTest, KeepsEveryTransferOfABagButNotEveryRowOfItsContents) {
              .causing_player = flooder};
   repeat_and_commit(2'000, [&](int) { writer.add_entry(move); });
 
-  for (const ObjectId party : {bag, flooder}) {
+  for (const ObjectId party : {bag, flooder, ObjectId{51}}) {
     EXPECT_GE(reader.read_object_history({.object = party, .limit = 3'000}).size(), 2'000);
   }
-  EXPECT_LT(reader.read_object_history({.object = ObjectId{51}, .limit = 3'000}).size(), 1'100);
+}
+
+TEST_F(EventBudgetTest, MigrationRestoresAndKeepsTheRowsOfContents) {
+  constexpr ObjectId ring{51};
+  const Entry move{.time_us = 10,
+                   .is_transfer = true,
+                   .name = "transfer.move",
+                   .item = {ObjectId{50}},
+                   .contents = std::vector<ItemGoods>{{.id = ring}},
+                   .related_ids = {ring}};
+  writer.add_entry(move);
+  writer.add_entry(move);
+  writer.commit({});
+  // Version 4 has dropped the ring's row of sequence 3, and charged that of sequence 4.
+  Database(file, Database::Access::create).execute(R"(
+    DELETE FROM participants WHERE object = 51 AND sequence = 3;
+    INSERT INTO event_sources VALUES (9, 2, 'transfer.move', 200000, 10);
+    INSERT INTO event_costs VALUES (9, 4, 200000, '[51]');
+    PRAGMA user_version = 4)");
+  ASSERT_THAT(reader.read_object_history({ring}), SizeIs(1));
+
+  HistoryWriter migrated_writer(file);
+  migrated_writer.prune_events(retention);
+  migrated_writer.commit({});
+
+  EXPECT_THAT(reader.read_object_history({ring}), SizeIs(2));
 }
 
 TEST_F(EventBudgetTest, AFeedPageEndsAtItsSizeAndTheNextContinues) {

@@ -166,8 +166,8 @@ std::vector<Entry> HistoryReader::read_object_history(const ObjectQuery& query) 
   std::set<std::uint64_t> page;
   while (rows.step()) page.insert(rows.get_integer<std::uint64_t>(0));
   add_container_transfers(database, query, page);
-  const bool is_current_schema = database.query_integer("PRAGMA user_version") == schema_version;
-  if (is_current_schema && query.includes_stash_withdrawals)
+  const bool has_stash_tables = database.query_integer("PRAGMA user_version") >= 4;
+  if (has_stash_tables && query.includes_stash_withdrawals)
     add_stash_withdrawals(database, query, page);
   const std::vector<std::uint64_t> sequences(page.begin(), page.end());
 
@@ -185,7 +185,7 @@ std::vector<Entry> HistoryReader::read_object_history(const ObjectQuery& query) 
   }
   std::vector<Entry> entries = read_entries_by_sequence(database, get_part(0));
   for (auto& part : other_parts) std::ranges::move(part.get(), std::back_inserter(entries));
-  if (is_current_schema) annotate_entries(database, entries, query.object);
+  if (has_stash_tables) annotate_entries(database, entries, query.object);
   return entries;
 }
 

@@ -94,6 +94,24 @@ CREATE TABLE erased_characters (object INTEGER PRIMARY KEY, is_purged INTEGER NO
 PRAGMA user_version = 4;
 )";
 
+// Earlier versions charged a transfer's contents to the event budget, which dropped their rows of
+// `participants`.
+constexpr auto version_5_changes = R"(
+INSERT OR IGNORE INTO participants
+  SELECT content.value ->> 0, sequence, time_us FROM entries, json_each(entries.contents) AS content
+  WHERE is_transfer AND time_us <= (
+    SELECT max(dropped_until_us) FROM event_sources WHERE name GLOB 'transfer.*');
+CREATE TEMPORARY TABLE transfer_costs AS
+  SELECT event_costs.source, sequence, byte_count FROM event_costs JOIN entries USING (sequence)
+  WHERE is_transfer;
+UPDATE event_sources SET byte_count = event_sources.byte_count - costs.byte_count
+  FROM (SELECT source, sum(byte_count) AS byte_count FROM transfer_costs GROUP BY source) AS costs
+  WHERE id = costs.source;
+DELETE FROM event_costs WHERE (source, sequence) IN (SELECT source, sequence FROM transfer_costs);
+DROP TABLE transfer_costs;
+PRAGMA user_version = 5;
+)";
+
 // A placed stack counts as empty until an entry shows its size.
 void fill_stack_offsets(Database& database) {
   HashMap<ObjectId, std::int64_t> stack_sizes;
@@ -148,11 +166,11 @@ std::int64_t read_version(Database& database, const std::filesystem::path& file)
 
 }  // namespace
 
-bool needs_migration(const std::filesystem::path& file) {
+bool predates_version_4(const std::filesystem::path& file) {
   if (!std::filesystem::exists(file)) return false;
   const std::int64_t version =
       Database(file, Database::Access::create).query_integer("PRAGMA user_version");
-  return version > 0 && version < schema_version;
+  return version > 0 && version < 4;
 }
 
 Database open_for_writing(const std::filesystem::path& file) {
@@ -177,6 +195,7 @@ Database open_for_writing(const std::filesystem::path& file) {
     fill_stash_tables(database);
     database.execute("COMMIT");
   }
+  if (version <= 4) database.execute(fmt::format("BEGIN IMMEDIATE; {} COMMIT", version_5_changes));
   return database;
 }
 

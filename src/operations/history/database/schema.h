@@ -31,10 +31,10 @@
 
 namespace nimbara::history {
 
-inline constexpr int schema_version = 4;
+inline constexpr int schema_version = 5;
 
-// Returns whether `file` exists and has an older schema version.
-[[nodiscard]] bool needs_migration(const std::filesystem::path& file);
+// Returns whether `file` exists and has a schema version below 4.
+[[nodiscard]] bool predates_version_4(const std::filesystem::path& file);
 
 // Creates the tables in a new file, and migrates an older one. Both throw std::runtime_error for a
 // newer schema version.

@@ -50,12 +50,9 @@ void EventBudget::resize_source(const Statement& row, std::int64_t growth_byte_c
 
 void EventBudget::charge_entry(const Entry& entry, std::uint64_t sequence,
                                std::span<const ObjectId> participants) {
-  std::size_t byte_count = participants.size() * participant_byte_count;
-  if (!entry.is_transfer) {
-    byte_count += entry_overhead_byte_count + entry.name.size() + entry.arguments.size() +
-                  entry.payload.size() + entry.audience.size();
-  }
-  if (byte_count == 0) return;
+  const std::size_t byte_count =
+      participants.size() * participant_byte_count + entry_overhead_byte_count + entry.name.size() +
+      entry.arguments.size() + entry.payload.size() + entry.audience.size();
   std::vector<std::int64_t> ids;  // Signed, as SQLite stores them.
   ids.reserve(participants.size());
   for (const ObjectId id : participants) ids.push_back(static_cast<std::int64_t>(id));
@@ -108,8 +105,7 @@ void EventBudget::drop_events(std::int64_t source, std::int64_t byte_count) {
       "JOIN entries USING (sequence) WHERE event_costs.source = ? ORDER BY sequence");
   Statement delete_participants = database_->prepare(
       "DELETE FROM participants WHERE sequence = ? AND object IN (SELECT value FROM json_each(?))");
-  Statement delete_event =
-      database_->prepare("DELETE FROM entries WHERE sequence = ? AND NOT is_transfer");
+  Statement delete_event = database_->prepare("DELETE FROM entries WHERE sequence = ?");
   std::int64_t freed_byte_count = 0;
   std::int64_t sequence = 0;
   std::int64_t time_us = 0;

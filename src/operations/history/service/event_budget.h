@@ -23,8 +23,7 @@ class EventBudget {
  public:
   explicit EventBudget(Database& database);
 
-  // Charges an event and its rows of `participants`. Of a transfer, only the given rows are
-  // charged, and only they are ever dropped.
+  // Charges an event and its rows of `participants`. `entry` is no transfer.
   void charge_entry(const Entry& entry, std::uint64_t sequence,
                     std::span<const ObjectId> participants);
   void mark_event_dropped(const Entry& event);

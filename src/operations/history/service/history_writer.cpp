@@ -29,7 +29,7 @@ std::optional<std::string_view> to_nullable(const std::string& text) {
 }  // namespace
 
 HistoryWriter::HistoryWriter(const std::filesystem::path& database_file)
-    : is_migrated_(needs_migration(database_file)),
+    : is_migrated_(predates_version_4(database_file)),
       database_(open_for_writing(database_file)),
       insert_entry_(database_.prepare("INSERT INTO entries VALUES "
                                       "(?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,"
@@ -86,13 +86,12 @@ void HistoryWriter::add_entry(const Entry& entry) {
                              &entry.destination, &entry.destination_root}) {
     add_participant(party->id);
   }
-  if (entry.is_transfer) ids.clear();  // Its parties list it for good.
   if (entry.is_transfer && entry.related_ids.size() > max_listed_content_count) {
     insert_participant_.run(unlisted_contents_marker, sequence, entry.time_us);
     return;
   }
   std::ranges::for_each(entry.related_ids, add_participant);
-  budget_.charge_entry(entry, sequence, ids);
+  if (!entry.is_transfer) budget_.charge_entry(entry, sequence, ids);
 }
 
 void HistoryWriter::add_dropped_event(const Entry& event) {

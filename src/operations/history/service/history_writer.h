@@ -64,7 +64,7 @@ class HistoryWriter {
     return eraser_.get_progress();
   }
 
-  // Whether the file had an older schema version when this writer opened it.
+  // Whether the file had a schema version below 4 when this writer opened it.
   [[nodiscard]] bool is_migrated() const { return is_migrated_; }
   [[nodiscard]] bool has_changes() const { return is_in_transaction_; }
   void commit(const std::map<ShardId, ShardCursor>& cursors);
