@@ -11,10 +11,11 @@
 // each record also has `is_rejected`.
 #include "log_store/dump.h"
 
-#include <fmt/core.h>
 #include <google/protobuf/io/zero_copy_stream_impl.h>
 #include <google/protobuf/util/delimited_message_util.h>
+#include <spdlog/spdlog.h>
 
+#include <charconv>
 #include <set>
 
 #include "authority/apply/authority.h"
@@ -30,9 +31,10 @@ using EntryVisitor = std::function<void(const proto::DumpEntry&)>;
 class DumpReplay {
  public:
   DumpReplay(storage::FileSystem& file_system, std::vector<storage::Path> directories,
-             bool expands_slices, const EntryVisitor& visit_entry)
+             storage::Path archive_directory, bool expands_slices, const EntryVisitor& visit_entry)
       : file_system_(file_system),
         directories_(std::move(directories)),
+        archive_directory_(std::move(archive_directory)),
         expands_slices_(expands_slices),
         visit_entry_(visit_entry),
         checkpoint_indexes_(storage::merge_numbered_files(file_system, directories_,
@@ -70,6 +72,8 @@ class DumpReplay {
     entry.set_index(to_number(frame.index));
     entry.set_term(to_number(frame.term));
     if (raft::EntryType{frame.entry_type} == raft::EntryType::command) {
+      last_record_position_ = {frame.index, frame.term};
+      last_record_bytes_ = frame.payload;
       *entry.mutable_record() = parse_record(frame.payload);
       const auto& packed_groups = entry.record().create_world().dormant_groups();
       initial_packed_groups_.insert(packed_groups.begin(), packed_groups.end());
@@ -83,6 +87,45 @@ class DumpReplay {
       authority_.skip_entry(frame.index);
     }
     visit_entry_(entry);
+  }
+
+  // Visits the entries up to `state` that any part of the archive has: a branch of this replica, or
+  // another replica.
+  void fill_gap(const proto::ShardState& state) {
+    if (archive_directory_.empty() || last_record_bytes_.empty()) return;
+    LogIndex last_index{state.index()};
+    // After a forced recovery, another replica may have records that the log has lost.
+    for (const proto::LogLineage::Recovery& recovery : state.lineage().recoveries()) {
+      if (LogIndex{recovery.first_record().index()} > last_record_position_.index)
+        last_index = std::min(last_index, LogIndex{recovery.previous_record().index()});
+    }
+    for (const std::string& name : file_system_.list_directory(archive_directory_)) {
+      std::uint64_t replica_id = 0;
+      if (std::from_chars(name.data(), name.data() + name.size(), replica_id, 16).ec != std::errc{})
+        continue;
+      try {
+        continue_log({file_system_, {archive_directory_ / name}, replica_id}, last_index);
+      } catch (const storage::DamageError& error) {
+        spdlog::warn("{}", error.what());
+      }
+    }
+  }
+
+  // Visits nothing unless `reader` has the last visited record, which identifies the log.
+  void continue_log(storage::SegmentReader reader, LogIndex last_index) {
+    auto locations = reader.scan_committed_entries(last_record_position_.index);
+    if (!locations || locations->empty() || locations->front().position != last_record_position_ ||
+        reader.read_entry(locations->front()).payload != last_record_bytes_) {
+      return;
+    }
+    while (locations && !locations->empty()) {
+      for (const storage::EntryLocation& location : *locations) {
+        if (location.position.index > last_index) return;
+        if (location.position.index == get_successor(authority_.get_metadata().index))
+          visit_frame(reader.read_entry(location));
+      }
+      locations = reader.scan_committed_entries(get_successor(locations->back().position.index));
+    }
   }
 
   // The result is valid until the next call.
@@ -107,6 +150,8 @@ class DumpReplay {
     entry.set_term(to_number(checkpoint.position.term));
     *entry.mutable_checkpoint() = parse_shard_state(checkpoint.state, checkpoint.position.index);
     if (authority_.get_metadata().index < checkpoint.position.index) {
+      fill_gap(entry.checkpoint());
+      if (authority_.get_metadata().index < checkpoint.position.index) last_record_bytes_.clear();
       authority_ = Authority(entry.checkpoint());
     }
     try {
@@ -125,11 +170,14 @@ class DumpReplay {
 
   storage::FileSystem& file_system_;
   std::vector<storage::Path> directories_;
+  storage::Path archive_directory_;
   bool expands_slices_;
   const EntryVisitor& visit_entry_;
   std::set<std::uint64_t> checkpoint_indexes_;  // Not visited yet.
   std::string checkpoint_bytes_;
   Authority authority_;
+  storage::LogPosition last_record_position_;
+  std::string last_record_bytes_;  // Empty if a gap follows that record.
   // A group that is still as CreateWorld supplied it stays packed in the checkpoints too.
   HashSet<std::string> initial_packed_groups_;
 };
@@ -142,8 +190,8 @@ Authority replay_directory(storage::FileSystem& file_system, const DumpSource& s
     throw std::runtime_error(fmt::format("{} holds no replica", source.data_directory.string()));
   }
   const std::uint64_t replica_id = directory.read_identity().replica_id;
-  return DumpReplay(file_system, directory.get_history_directories(replica_id), expands_slices,
-                    visit_entry)
+  return DumpReplay(file_system, directory.get_history_directories(replica_id),
+                    source.archive_directory, expands_slices, visit_entry)
       .replay_log(replica_id);
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "storage/archive.h"
 #include "storage/files.h"
 
 namespace nimbara::storage {
@@ -19,6 +20,14 @@ class ArchiveError : public IoError {
  public:
   using IoError::IoError;
 };
+
+// No error of the archive ends the replica.
+template <typename Function>
+void access_archive(const Function& access) try {
+  access();
+} catch (const std::runtime_error& error) {
+  throw ArchiveError(error.what());
+}
 
 bool is_replica_file(const std::string& name) {
   return name == identity_file_name || name.ends_with(segment_extension) ||
@@ -122,6 +131,12 @@ void DataDirectory::trim(std::uint64_t replica_id, std::optional<LogIndex> reade
   if (indexes.size() < checkpoint_generation_count) return;
   const std::size_t obsolete_count = indexes.size() - checkpoint_generation_count;
   try {
+    if (!options_.archive_directory.empty()) {
+      access_archive([&] {
+        move_diverged_files(file_system_, options_.data_directory,
+                            get_history_directories(replica_id).back());
+      });
+    }
     for (const std::uint64_t index : std::span(indexes).first(obsolete_count)) {
       const Path path = make_path(index, checkpoint_extension);
       archive_file(replica_id, path, std::nullopt);
@@ -178,8 +193,8 @@ std::string DataDirectory::load_newest_checkpoint() const {
   std::ranges::reverse(indexes);
   for (const std::uint64_t index : indexes) {
     const Path path = make_path(index, checkpoint_extension);
-    std::string bytes = read_file(file_system_, path);
     try {
+      std::string bytes = read_file(file_system_, path);
       if (decode_checkpoint(bytes, path.native()).position.index == LogIndex{index}) return bytes;
       throw DamageError(fmt::format("{} holds another index", path.string()));
     } catch (const DamageError& error) {
@@ -229,12 +244,7 @@ void DataDirectory::archive_file(std::uint64_t replica_id, const Path& path,
   const Path directory = get_history_directories(replica_id).back();
   const auto file = file_system_.open_file(path, OpenMode::read);
   const std::string bytes = file->read_at(0, byte_count.value_or(file->get_size()));
-  try {
-    file_system_.create_directory(directory);
-    write_file_atomically(file_system_, directory / path.filename(), bytes);
-  } catch (const IoError& error) {
-    throw ArchiveError(error.what());
-  }
+  access_archive([&] { write_archive_file(file_system_, directory, path.filename(), bytes); });
 }
 
 // The segment's name is durably gone before the writer can find the spare and overwrite it, and

@@ -25,7 +25,8 @@ class DamageError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// Every method of File and FileSystem throws IoError on failure.
+// Every method of File and FileSystem throws IoError on failure, or DamageError for a sector that
+// the disk cannot read.
 class File {
  public:
   virtual ~File() = default;

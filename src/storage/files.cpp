@@ -38,7 +38,9 @@ std::set<std::uint64_t> merge_numbered_files(FileSystem& file_system,
   std::set<std::uint64_t> numbers;
   for (const Path& directory : directories) {
     const auto listed_numbers = list_numbered_files(file_system, directory, extension);
-    numbers.insert(listed_numbers.begin(), listed_numbers.end());
+    numbers.insert(listed_numbers.begin(),
+                   numbers.empty() ? listed_numbers.end()
+                                   : std::ranges::upper_bound(listed_numbers, *numbers.rbegin()));
   }
   return numbers;
 }

@@ -21,7 +21,8 @@ inline constexpr std::string_view temporary_extension = ".temporary";
                                                              const Path& directory,
                                                              std::string_view extension);
 
-// Returns the ascending numbers that any of `directories` has.
+// Returns the ascending numbers that any of `directories` has, up to the highest of the first one
+// that has any. The later files of an archive are from before an older copy replaced that one.
 [[nodiscard]] std::set<std::uint64_t> merge_numbered_files(FileSystem& file_system,
                                                            std::span<const Path> directories,
                                                            std::string_view extension);

@@ -16,8 +16,11 @@ namespace nimbara::storage {
 namespace {
 
 [[noreturn]] void throw_io_error(std::string_view operation, const Path& path, int error_number) {
-  throw IoError(fmt::format("{} {} failed: {}", operation, path.string(),
-                            std::generic_category().message(error_number)));
+  const std::string message = fmt::format("{} {} failed: {}", operation, path.string(),
+                                          std::generic_category().message(error_number));
+  // A disk reports a sector that fails its own checksum so.
+  if (operation == "read" && error_number == EIO) throw DamageError(message);
+  throw IoError(message);
 }
 
 // Repeats `system_call` while a signal interrupts it, and returns its non-negative result.

@@ -70,6 +70,42 @@ TEST(DataDirectoryTest, FailedArchiveWriteKeepsFilesForTheNextTrim) {
   EXPECT_EQ(disk.directory.make_history_reader(test_replica_id).scan_log().entries.size(), 400U);
 }
 
+TEST(DataDirectoryTest, OlderCopyReplacesNoArchivedFile) {
+  TestDisk disk;
+  const auto append_and_trim = [&](std::uint64_t first, std::uint64_t last, std::uint64_t term) {
+    for (std::uint64_t index = first + 19; index <= last; index += 20) {
+      disk.append_entries(index - 19, index, term);
+      disk.store_checkpoint(make_position(index, term));
+      disk.directory.trim(test_replica_id);
+    }
+  };
+  const auto read_files = [&](std::string_view prefix) {
+    std::map<Path, std::string> files;
+    for (const Path& path : disk.file_system.list_all_files()) {
+      if (path.native().starts_with(prefix)) files[path] = read_file(disk.file_system, path);
+    }
+    return files;
+  };
+  append_and_trim(1, 100, 1);
+  const auto older_copy = read_files("/data");
+  append_and_trim(101, 400, 1);
+  const auto archived_files = read_files("/archive");
+  for (const auto& [path, bytes] : read_files("/data")) disk.file_system.remove_file(path);
+  for (const auto& [path, bytes] : older_copy) write_file_atomically(disk.file_system, path, bytes);
+  std::ignore = disk.recover_positions();
+  const auto count_entries = [&] {
+    return disk.directory.make_history_reader(test_replica_id).scan_log().entries.size();
+  };
+  EXPECT_EQ(count_entries(), 100U);
+
+  append_and_trim(101, 300, 2);
+
+  EXPECT_EQ(count_entries(), 300U);
+  const auto files = read_files("/archive");
+  for (const auto& [path, bytes] : archived_files)
+    EXPECT_THAT(files, testing::Contains(testing::Pair(testing::_, bytes))) << path;
+}
+
 TEST(DataDirectoryTest, TrimmingKeepsRetainedSize) {
   TestDisk disk;
   disk.append_entries(1, 12);
