@@ -106,24 +106,19 @@ void run_backup(const BackupArguments& arguments) {
 
 void run_verify_backup(const VerifyBackupArguments& arguments) {
   storage::PosixFileSystem file_system;
-  auto chains = backup::list_chains(file_system, arguments.source);
-  const std::vector<std::string> errors = backup::verify_chains(chains);
-  if (!errors.empty()) {
-    throw std::runtime_error(
-        fmt::format("the backup is incomplete. It can restore:\n{}\n{}",
-                    chains.empty() ? "  nothing" : backup::describe_restorable_times(chains),
-                    fmt::join(errors, "\n")));
+  const backup::Verification verification = backup::verify_backup(file_system, arguments.source);
+  if (verification.has_errors) {
+    throw std::runtime_error("the backup is incomplete. It can restore:\n" +
+                             verification.description);
   }
   std::cout << fmt::format("The checksums are correct. The backup can restore:\n{}\n",
-                           backup::describe_restorable_times(chains));
+                           verification.description);
 }
 
 void run_restore(const RestoreArguments& arguments) {
   const TerminationSignals signals;
   const auto check_interruption = [&] {
-    if (signals.wait_for_signal(0s)) {
-      throw std::runtime_error("the restore was interrupted; no file was written");
-    }
+    if (signals.wait_for_signal(0s)) throw backup::Interruption();
   };
   const auto restore =
       arguments.is_from_replicas ? backup::restore_from_replicas : backup::restore_cluster;

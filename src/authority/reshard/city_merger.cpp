@@ -53,8 +53,6 @@ class CityMerger {
  private:
   void check_dependencies(const ShardMetadata& subject) const {
     const ShardId shard{subject.definition->shard()};
-    if (subject.transfers.is_fenced)
-      throw_inconsistent_cut(fmt::format("shard {} is fenced", to_number(shard)));
     for (std::uint32_t other = 0; other < shards_.size(); ++other) {
       if (ShardId{other} == shard) continue;
       const std::vector<std::string> gaps = list_cut_gaps(

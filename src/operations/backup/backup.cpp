@@ -8,7 +8,7 @@
 #include <spdlog/spdlog.h>
 
 #include "net/event_loop.h"
-#include "operations/backup/backup_set.h"
+#include "operations/backup/backup_pruning.h"
 #include "operations/backup/console_copy.h"
 #include "operations/backup/history_copy.h"
 #include "operations/backup/history_order.h"
@@ -28,6 +28,8 @@ constexpr Duration console_result_timeout = 10s;  // A running console needs les
 constexpr Duration history_order_timeout = 2s;    // A running console commits every second.
 constexpr Duration console_lock_timeout =
     2s;  // A console excludes readers only as it starts or stops.
+constexpr Duration history_read_timeout = 10s;
+constexpr Duration erasure_read_timeout = 4s;
 constexpr Duration cursor_removal_timeout = 2s;
 // Limits the silence of a shard, beyond the increment interval.
 constexpr Duration max_silent_duration = 10s;
@@ -84,6 +86,11 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
   [[nodiscard]] std::int64_t get_saved_time_us() const {
     if (!saved_time_us_)
       throw std::runtime_error("the backup was interrupted; no file was written");
+    if (!console_error_.empty()) {
+      throw std::runtime_error(
+          fmt::format("{}; {} has the world, but no members, staff log or idempotency keys",
+                      console_error_, output_.string()));
+    }
     return *saved_time_us_;
   }
 
@@ -92,6 +99,8 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
     reading_states,
     awaiting_leader_time,  // Only before the first file of a continuous backup.
     copying_history,
+    checking_history,  // Awaits a barrier that follows the copy.
+    writing_history,
     awaiting_barrier,
     idle,
     stopping,
@@ -129,6 +138,7 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
       progress_[shard] = {record.wall_time_us(), environment_.get_time()};
     has_new_entries_ = true;
     if (full_) full_->writer.add_entry(shard, element.bytes);
+    if (history_) history_->add_record_time(shard, record.wall_time_us());
     if (increment_) increment_->writer.add_entry(shard, element.bytes);
   }
 
@@ -158,12 +168,18 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
         break;
       case Phase::copying_history:
         if (is_copying_history()) break;
+        history_ ? propose_barriers(Phase::checking_history) : enter_phase(Phase::writing_history);
+        return now;
+      case Phase::checking_history:
+        if (!has_reached_barriers()) break;
+        check_history();
+        enter_phase(Phase::writing_history);
+        return now;
+      case Phase::writing_history:
         if (history_ && history_->write_next_block(full_->writer)) return now;
         if (history_) full_->manifest.set_is_history_behind(history_->is_behind());
         history_.reset();
-        if (is_awaiting_console(now)) break;
-        // The barrier also follows everything that the copied history has.
-        propose_barriers(Phase::awaiting_barrier);
+        if (!is_awaiting_console(now)) propose_barriers(Phase::awaiting_barrier);
         break;
       case Phase::awaiting_barrier:
         if (has_reached_barriers()) finish_full_file();
@@ -215,32 +231,53 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
       std::filesystem::remove(make_temporary_path(name));
     }
     prune_backups(file_system_, output_, progress_[ShardId{}].latest_time_us,
-                  options_.continuous->retention, {.verifies_full_file = true});
+                  options_.continuous->retention, /*has_console_copy=*/false);
   }
 
-  // Once the backup runs, the loss of the history must not end that of the world.
-  [[nodiscard]] bool is_copying_history() {
-    try {
-      if (history_ && !history_->is_copied()) return true;
-      history_retry_delay_.reset();
-    } catch (const std::runtime_error& error) {
-      if (!saved_time_us_) throw;
-      spdlog::error("{}; the next full file has no history", error.what());
-      history_.reset();
-      // Each retry writes a full file, so the backoff is exponential.
-      history_retry_delay_ =
-          std::min(options_.continuous->full_interval,
-                   history_retry_delay_
-                       ? *history_retry_delay_ * 2
-                       : options_.continuous->increment_interval * first_retry_interval_count);
-    }
+  void start_history_copy() try {
+    if (options_.omits_history || options_.history_database.empty()) return;
+    history_.emplace(file_system_, history_thread_, options_.history_database,
+                     make_temporary_path("history"), full_->manifest);
+  } catch (const std::runtime_error& error) {
+    omit_history(error);
+  }
+
+  [[nodiscard]] bool is_copying_history() try {
+    if (!history_) return false;
+    if (!history_->is_copied()) return true;
+    if (history_->has_database()) return false;
+    history_.reset();
+    history_retry_delay_.reset();
     return false;
+  } catch (const std::runtime_error& error) {
+    omit_history(error);
+    return false;
+  }
+
+  void check_history() try {
+    history_->check_cursors(state_);
+    history_retry_delay_.reset();
+  } catch (const std::runtime_error& error) {
+    full_order_->ignore_database();
+    omit_history(error);
+  }
+
+  // The loss of the history must not prevent the backup of the world.
+  void omit_history(const std::runtime_error& error) {
+    spdlog::error("{}; the next full file has no history", error.what());
+    history_.reset();
+    if (!options_.continuous) return;
+    // Each retry writes a full file, so the backoff is exponential.
+    history_retry_delay_ = std::min(options_.continuous->full_interval,
+                                    history_retry_delay_ ? *history_retry_delay_ * 2
+                                                         : options_.continuous->increment_interval *
+                                                               first_retry_interval_count);
   }
 
   // An outcome that precedes the file's states can't be recomputed from it, so the console must
   // have saved it.
-  [[nodiscard]] bool is_awaiting_console(Instant now) const {
-    return now < phase_time_ + console_result_timeout &&
+  [[nodiscard]] bool is_awaiting_console(Instant now) {
+    return now < full_start_time_ + console_result_timeout &&
            console_.has_pending_operation(last_operation_id_);
   }
 
@@ -309,11 +346,9 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
     }
     full_order_.emplace(options_.history_database, state_.get_shard({}).log_id);
     needs_new_history_ = false;
-    if (!options_.omits_history && std::filesystem::exists(options_.history_database)) {
-      history_.emplace(file_system_, options_.history_database, make_temporary_path("history"),
-                       full_->manifest);
-    }
+    start_history_copy();
     last_operation_id_ = console_.read_last_operation_id();
+    full_start_time_ = environment_.get_time();
     enter_phase(Phase::copying_history);
   }
 
@@ -366,21 +401,24 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
     for (const std::unique_ptr<OpenFile>& file : files) {
       commit_file(*file);
       // Any other full file may be skipped by a restore, so the increments continue each other.
-      if (file == files.front() && file->manifest.is_full()) increment_order_ = full_order_;
+      if (file->manifest.is_full() &&
+          (file == files.front() || increment_order_->is_database_ignored())) {
+        increment_order_ = full_order_;
+      }
     }
     if (!increment_) return;
     next_increment_time_ =
         std::max(next_increment_time_,
                  environment_.get_time() + options_.continuous->increment_interval / 2);
     // A barrier and a cursor share the follower's one proposal.
-    if (phase_ == Phase::awaiting_barrier) return;
+    if (phase_ == Phase::checking_history || phase_ == Phase::awaiting_barrier) return;
     for (const ShardId shard : list_shards()) {
       const auto& position = increment_->manifest.shards(static_cast<int>(shard));
       follower_.move_cursor(shard, reader_name_, LogIndex{position.start_index()});
     }
   }
 
-  // The loss of the console's database must not end a continuous backup of the world.
+  // The loss of the console's database must not prevent the backup of the world.
   void export_console(OpenFile& file) {
     ConsoleExport result = console_.export_database(file.writer, file.manifest.is_full());
     has_console_copy_ = result.has_copy;
@@ -388,16 +426,21 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
     if (result.has_copy || (result.error.empty() && !expects_console_copy_)) return;
     if (result.error.empty())
       result.error = options_.console_database.string() + " is missing or empty";
-    if (!options_.continuous) throw std::runtime_error(result.error);
+    if (!options_.continuous) {
+      console_error_ = result.error;
+      return;
+    }
     spdlog::error("{}; the next file has no members, staff log or idempotency keys", result.error);
   }
 
   // Neither must a damaged erasure list.
-  void copy_erasures() const try {
+  void copy_erasures() try {
     if (options_.erasure_file.empty()) return;
     history::extend_erasure_list(
         history::get_erasure_file(options_.continuous ? output_ : output_.parent_path()),
-        history::read_erasure_list(options_.erasure_file));
+        erasure_thread_.run_task([file = options_.erasure_file](Heartbeat&) {
+          return history::read_erasure_list(file);
+        }));
   } catch (const std::runtime_error& error) {
     if (!options_.continuous) throw;
     spdlog::error("{}; the backup's erasure list is outdated", error.what());
@@ -415,7 +458,7 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
     if (!is_full || !options_.continuous) return;
     spdlog::info("wrote a full backup up to {}", history::format_time(file.complete_time_us));
     prune_backups(file_system_, output_, file.manifest.end_time_us(),
-                  options_.continuous->retention, {.has_console_copy = has_console_copy_});
+                  options_.continuous->retention, has_console_copy_);
   }
 
   [[nodiscard]] storage::Path make_next_path() {
@@ -435,12 +478,16 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
   history::CityState state_;
   history::CityFollower follower_;
   ConsoleExporter console_;
+  std::string console_error_;  // Why a single backup lacks the console's database.
+  WatchedThread history_thread_{options_.history_database.string(), history_read_timeout};
+  WatchedThread erasure_thread_{options_.erasure_file.string(), erasure_read_timeout};
   bool has_console_copy_ = false;       // In the latest file.
   bool expects_console_copy_ = false;   // An earlier file had one.
   std::int64_t last_operation_id_ = 0;  // The last id of the console, when full_ got its states.
   Phase phase_{};
   Instant phase_time_;
   std::unique_ptr<OpenFile> full_;
+  Instant full_start_time_;
   std::optional<HistoryCopy> history_;
   std::optional<Duration> history_retry_delay_;  // Set if the last copy has failed.
   std::optional<OrderExporter> full_order_;

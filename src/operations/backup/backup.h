@@ -30,7 +30,8 @@ struct BackupOptions {
 
 // Returns the time up to which it has saved the records of every shard. A continuous backup returns
 // at SIGTERM or SIGINT. Throws std::runtime_error if it has written no file by then, and leaves no
-// partial one.
+// partial one. A single backup also throws after it has written a file without the console's
+// database, if that is unreadable.
 std::int64_t run_backup(const BackupOptions& options);
 
 }  // namespace nimbara::backup

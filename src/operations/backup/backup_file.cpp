@@ -6,6 +6,7 @@
 #include "core/limits.h"
 #include "protocol/codec/districts.h"
 #include "storage/encoding.h"
+#include "storage/posix_file_system.h"
 
 namespace nimbara::backup {
 namespace {
@@ -41,12 +42,16 @@ bool decode_block(std::string_view compressed, proto::BackupBlock& block) {
 
 }  // namespace
 
-BackupWriter::BackupWriter(storage::FileSystem& file_system, storage::Path temporary_path)
-    : file_system_(file_system),
-      temporary_path_(std::move(temporary_path)),
-      file_(file_system.open_file(temporary_path_, storage::OpenMode::create)) {
+void create_private_file(const storage::Path& path) {
   using std::filesystem::perms;
-  std::filesystem::permissions(temporary_path_, perms::owner_read | perms::owner_write);
+  std::ignore = storage::PosixFileSystem().open_file(path, storage::OpenMode::create);
+  std::filesystem::permissions(path, perms::owner_read | perms::owner_write);
+}
+
+BackupWriter::BackupWriter(storage::FileSystem& file_system, storage::Path temporary_path)
+    : file_system_(file_system), temporary_path_(std::move(temporary_path)) {
+  create_private_file(temporary_path_);
+  file_ = file_system_.open_file(temporary_path_, storage::OpenMode::overwrite);
   write_bytes(file_magic);
 }
 
@@ -131,12 +136,12 @@ BackupReader::BackupReader(storage::FileSystem& file_system, storage::Path path,
     : file_system_(&file_system),
       path_(std::move(path)),
       check_interruption_(std::move(check_interruption)) {
-  const auto file = file_system.open_file(path_, storage::OpenMode::read);
-  if (file->read_at(0, file_magic.size()) != file_magic) {
-    throw storage::DamageError(path_.string() + " is not a Nimbara backup, or is damaged");
+  const auto file = open_file();
+  if (read_bytes(*file, 0, file_magic.size()) != file_magic) {
+    throw DamagedFileError(path_.string() + " is not a Nimbara backup, or is damaged", path_);
   }
   const std::uint64_t length_offset = file->get_size() - sizeof(std::uint32_t);
-  const std::string length_bytes = file->read_at(length_offset, sizeof(std::uint32_t));
+  const std::string length_bytes = read_bytes(*file, length_offset, sizeof(std::uint32_t));
   std::string_view length_view = length_bytes;
   const auto length = storage::take_integer<std::uint32_t>(length_view);
   constexpr std::string_view missing_manifest = "it does not end with an intact manifest";
@@ -144,8 +149,8 @@ BackupReader::BackupReader(storage::FileSystem& file_system, storage::Path path,
     throw_damage(missing_manifest);
   }
   manifest_offset_ = length_offset - length;
+  const std::string bytes = read_bytes(*file, manifest_offset_, length);
   try {
-    const std::string bytes = file->read_at(manifest_offset_, length);
     manifest_.ParseFromString(
         std::string(storage::decode_envelope(manifest_magic, bytes, path_.native())));
   } catch (const storage::DamageError&) {
@@ -174,16 +179,16 @@ void BackupReader::read_blocks(
 
 bool BackupReader::has_block(
     const std::function<bool(const proto::BackupBlock&)>& predicate) const {
-  const auto file = file_system_->open_file(path_, storage::OpenMode::read);
+  const auto file = open_file();
   std::uint32_t checksum = 0;
   proto::BackupBlock block;
   for (std::uint64_t offset = file_magic.size(); offset < manifest_offset_;) {
-    const std::string header = file->read_at(offset, block_header_byte_count);
+    const std::string header = read_bytes(*file, offset, block_header_byte_count);
     std::string_view fields = header;
     const auto length = storage::take_integer<std::uint32_t>(fields);
     const std::uint64_t end = offset + block_header_byte_count + length;
     const bool has_valid_length = end <= manifest_offset_ && length <= max_block_byte_count;
-    const std::string compressed = has_valid_length ? file->read_at(end - length, length) : "";
+    const std::string compressed = has_valid_length ? read_bytes(*file, end - length, length) : "";
     checksum = storage::compute_checksum(compressed, checksum);
     if (checksum != storage::take_integer<std::uint32_t>(fields) ||
         !decode_block(compressed, block)) {
@@ -197,8 +202,28 @@ bool BackupReader::has_block(
   return false;
 }
 
+std::unique_ptr<storage::File> BackupReader::open_file() const {
+  try {
+    return file_system_->open_file(path_, storage::OpenMode::read);
+  } catch (const storage::IoError& error) {
+    if (std::filesystem::exists(path_)) throw;
+    throw RemovedFileError(error.what());
+  }
+}
+
+// A bad sector is damage of this file only.
+std::string BackupReader::read_bytes(storage::File& file, std::uint64_t offset,
+                                     std::size_t byte_count) const {
+  try {
+    return file.read_at(offset, byte_count);
+  } catch (const storage::DamageError& error) {
+    throw_damage(error.what());
+  }
+}
+
 void BackupReader::throw_damage(std::string_view cause) const {
-  throw storage::DamageError(fmt::format("{} is damaged or truncated: {}", path_.string(), cause));
+  throw DamagedFileError(fmt::format("{} is damaged or truncated: {}", path_.string(), cause),
+                         path_);
 }
 
 }  // namespace nimbara::backup

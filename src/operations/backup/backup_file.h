@@ -21,6 +21,9 @@ namespace nimbara::backup {
 inline constexpr std::string_view backup_extension = ".backup";
 inline constexpr std::size_t block_byte_count = std::size_t{1} << 20U;
 
+// Creates an empty file that only its owner may read, or truncates an existing one.
+void create_private_file(const storage::Path& path);
+
 // Writes a temporary file, which it removes unless commit succeeds.
 class BackupWriter {
  public:
@@ -54,10 +57,35 @@ class BackupWriter {
   std::string console_account_;  // For the manifest.
 };
 
-// Called between the steps of a long operation, which it ends by throwing. May be empty.
+// It is no std::runtime_error, so no fallback for an unusable file catches it.
+class Interruption final : public std::exception {
+ public:
+  [[nodiscard]] const char* what() const noexcept override {
+    return "the restore was interrupted; no file was written";
+  }
+};
+
+// Called between the steps of a long operation, which it ends with an Interruption. May be empty.
 using InterruptionCheck = std::function<void()>;
 
-// Methods throw storage::DamageError that names the file, and std::runtime_error for another format
+class DamagedFileError final : public storage::DamageError {
+ public:
+  DamagedFileError(const std::string& message, storage::Path path)
+      : storage::DamageError(message), path_(std::move(path)) {}
+
+  [[nodiscard]] const storage::Path& get_path() const { return path_; }
+
+ private:
+  storage::Path path_;
+};
+
+// The file does not exist, as after a continuous backup has pruned it.
+class RemovedFileError final : public storage::IoError {
+ public:
+  using storage::IoError::IoError;
+};
+
+// Methods throw DamagedFileError, RemovedFileError, and std::runtime_error for another format
 // version.
 class BackupReader {
  public:
@@ -73,6 +101,9 @@ class BackupReader {
   bool has_block(const std::function<bool(const proto::BackupBlock&)>& predicate) const;
 
  private:
+  [[nodiscard]] std::unique_ptr<storage::File> open_file() const;
+  [[nodiscard]] std::string read_bytes(storage::File& file, std::uint64_t offset,
+                                       std::size_t byte_count) const;
   [[noreturn]] void throw_damage(std::string_view cause) const;
 
   storage::FileSystem* file_system_;

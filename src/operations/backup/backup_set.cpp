@@ -3,9 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <map>
-#include <ranges>
-#include <set>
 
 #include "operations/backup/record_times.h"
 #include "operations/history/database/time_text.h"
@@ -14,7 +11,7 @@
 namespace nimbara::backup {
 namespace {
 
-std::int64_t get_end_time_us(const BackupReader& file) { return file.get_manifest().end_time_us(); }
+constexpr std::int64_t shown_precision_us = 1'000;
 
 bool is_continuation(const proto::BackupManifest& previous, const proto::BackupManifest& next) {
   return std::ranges::equal(previous.shards(), next.shards(), [](auto& before, auto& after) {
@@ -29,43 +26,6 @@ bool have_equal_ends(const BackupReader& first, const BackupReader& second) {
       });
 }
 
-// Returns whether the chain `index` starts at the cut where the previous one ends.
-bool is_adjacent_chain(const std::vector<BackupChain>& chains, std::size_t index) {
-  return index > 0 && index < chains.size() &&
-         have_equal_ends(chains[index - 1].files.back(), chains[index].files.front());
-}
-
-// Adds the increments of the adjacent chains, which have the rest of a shard that lagged.
-std::vector<BackupReader> list_continued_files(const std::vector<BackupChain>& chains,
-                                               std::size_t index) {
-  std::vector<BackupReader> files = chains[index].files;
-  while (is_adjacent_chain(chains, ++index)) {
-    files.insert(files.end(), chains[index].files.begin() + 1, chains[index].files.end());
-  }
-  return files;
-}
-
-bool has_history(const BackupReader& file) {
-  return file.get_manifest().is_full() && file.has_block(&proto::BackupBlock::has_history);
-}
-
-bool has_console(const BackupReader& file) {
-  return file.get_manifest().is_full() && file.has_block(&proto::BackupBlock::has_console);
-}
-
-// Returns the duration of the shortest file that passes `time_us`, or 0 if none does.
-std::int64_t measure_step_us(const std::vector<BackupReader>& files, std::int64_t time_us) {
-  std::optional<std::int64_t> step_us;
-  for (std::size_t index = 1; index < files.size(); ++index) {
-    const std::int64_t start_us = get_end_time_us(files[index - 1]);
-    const std::int64_t end_us = get_end_time_us(files[index]);
-    if (start_us <= time_us && time_us < end_us && (!step_us || end_us - start_us < *step_us)) {
-      step_us = end_us - start_us;
-    }
-  }
-  return step_us.value_or(0);
-}
-
 std::vector<storage::Path> list_files(storage::FileSystem& file_system,
                                       const storage::Path& directory) {
   std::vector<storage::Path> paths;
@@ -75,219 +35,210 @@ std::vector<storage::Path> list_files(storage::FileSystem& file_system,
   return paths;
 }
 
-// Returns the newest chain of `paths` whose full file satisfies `has_copy`, or an empty span.
-std::span<const storage::Path> find_newest_chain(storage::FileSystem& file_system,
-                                                 std::span<const storage::Path> paths,
-                                                 bool (*has_copy)(const BackupReader&)) {
-  for (std::size_t index = paths.size(); index-- > 0;) {
-    try {
-      const BackupReader file(file_system, paths[index]);
-      if (has_copy(file)) return paths.subspan(index);
-      if (file.get_manifest().is_full()) paths = paths.first(index);
-    } catch (const storage::DamageError& error) {
-      spdlog::error("{}", error.what());
-    }
+void add_file(BackupReader file, std::vector<BackupChain>& chains) {
+  if (file.get_manifest().is_full()) chains.emplace_back();
+  BackupChain& chain = chains.back();
+  if (file.get_manifest().is_full() ||
+      (!chain.files.empty() &&
+       is_continuation(chain.files.back().get_manifest(), file.get_manifest()))) {
+    chain.files.push_back(std::move(file));
+    if (!chain.error.empty()) chain.skipped_errors.push_back(std::exchange(chain.error, {}));
+    return;
   }
-  return {};
+  if (chain.error.empty())
+    chain.error = file.get_path().string() + " continues a file that is missing";
+  chain.detached_files.push_back(std::move(file));
 }
 
-// Returns, by BackupManifest.console_account, the chain up to the last file with that database.
-std::map<std::string, std::span<const storage::Path>> find_last_console_copies(
-    storage::FileSystem& file_system, std::span<const storage::Path> paths) {
-  std::map<std::string, std::span<const storage::Path>> chains;
-  for (std::size_t index = 0, full_index = 0; index < paths.size(); ++index) {
+void add_error(const std::string& error, BackupChain& chain) {
+  (chain.error.empty() ? chain.error : chain.skipped_errors.emplace_back()) = error;
+}
+
+std::vector<std::string> list_errors(const std::vector<BackupChain>& chains) {
+  std::vector<std::string> errors;
+  for (const BackupChain& chain : chains) {
+    errors.insert(errors.end(), chain.skipped_errors.begin(), chain.skipped_errors.end());
+    if (!chain.error.empty()) errors.push_back(chain.error);
+  }
+  return errors;
+}
+
+RestorePoint make_restore_point(std::size_t chain_index, const BackupReader& last_file) {
+  RestorePoint point{chain_index};
+  for (const auto& shard : last_file.get_manifest().shards())
+    point.last_indexes.push_back(LogIndex{shard.end_index()});
+  return point;
+}
+
+// Reads only the manifests, so it misses a time that a clock has passed between two of them.
+bool seems_to_pass_time(const BackupChain& chain, std::int64_t time_us) {
+  const auto passes_time = [&](const BackupReader& previous, const BackupReader& next) {
+    return previous.get_manifest().end_time_us() <= time_us &&
+           time_us <= next.get_manifest().end_time_us();
+  };
+  return std::ranges::adjacent_find(chain.files, passes_time) != chain.files.end();
+}
+
+// A full file is restored whole, at the time that `nimbara backup` has printed for it.
+std::int64_t read_full_file_time_us(const BackupChain& chain) {
+  return read_complete_time_us({chain.files.data(), 1});
+}
+
+// Prefers the latest cut with regular steps, or else the most regular one, since a chain may also
+// pass `time_us` because a clock was wrong.
+std::optional<RestorePoint> find_restore_point(const std::vector<BackupChain>& chains,
+                                               std::int64_t time_us) {
+  std::optional<RestorePoint> point;
+  std::int64_t step_us = std::numeric_limits<std::int64_t>::max();
+  const auto search_chains = [&](const std::function<bool(std::size_t)>& is_candidate) {
+    for (std::size_t index = chains.size(); step_us != 0 && index-- > 0;) {
+      if (!is_candidate(index)) continue;
+      std::optional<Cut> cut = find_cut(list_continued_files(chains, index), time_us);
+      if (!cut || cut->irregular_step_us >= step_us) continue;
+      step_us = cut->irregular_step_us;
+      point = {index, std::move(cut->last_indexes)};
+    }
+  };
+  search_chains([&](std::size_t index) { return seems_to_pass_time(chains[index], time_us); });
+  for (std::size_t index = chains.size(); step_us != 0 && index-- > 0;) {
+    if (read_full_file_time_us(chains[index]) / shown_precision_us == time_us / shown_precision_us)
+      return make_restore_point(index, chains[index].files.front());
+  }
+  // These are the files of describe_restorable_times.
+  if (!point) search_chains([&](std::size_t index) { return !is_adjacent_chain(chains, index); });
+  return point;
+}
+
+}  // namespace
+
+std::vector<BackupChain> list_chains(storage::FileSystem& file_system, const storage::Path& source,
+                                     const InterruptionCheck& check_interruption,
+                                     const DamagedFiles& damaged_files) {
+  const bool is_directory = std::filesystem::is_directory(source);
+  std::vector<BackupChain> chains(1);  // The first takes the errors before any full file.
+  for (const storage::Path& path :
+       is_directory ? list_files(file_system, source) : std::vector{source}) {
     try {
-      const BackupReader file(file_system, paths[index]);
-      if (file.get_manifest().is_full()) full_index = index;
-      const std::string& account = file.get_manifest().console_account();
-      if (!account.empty()) chains[account] = paths.first(index + 1).subspan(full_index);
-    } catch (const storage::DamageError& error) {
-      spdlog::error("{}", error.what());
+      const auto damage = damaged_files.find(path);
+      damage != damaged_files.end() ? add_error(damage->second, chains.back())
+                                    : add_file({file_system, path, check_interruption}, chains);
+    } catch (const DamagedFileError& error) {
+      add_error(error.what(), chains.back());
+    } catch (const RemovedFileError&) {
+      if (!is_directory) throw;
     }
   }
+  const std::vector<std::string> first_errors = list_errors({chains.front()});
+  chains.erase(chains.begin());
+  if (chains.empty()) {
+    throw storage::DamageError(first_errors.empty()
+                                   ? source.string() + " has no backup file"
+                                   : fmt::to_string(fmt::join(first_errors, "\n")));
+  }
+  std::vector<std::string>& errors = chains.front().skipped_errors;
+  errors.insert(errors.begin(), first_errors.begin(), first_errors.end());
   return chains;
 }
 
-// Returns the nearest adjacent chain at or before `index` whose copy of the history reaches its
-// start, or else the nearest one with any copy.
+void read_intact_chains(storage::FileSystem& file_system, const storage::Path& source,
+                        const InterruptionCheck& check_interruption,
+                        const std::function<void(const std::vector<BackupChain>&)>& read_chains) {
+  for (DamagedFiles damaged_files;;) {
+    const std::vector<BackupChain> chains =
+        list_chains(file_system, source, check_interruption, damaged_files);
+    try {
+      return read_chains(chains);
+    } catch (const DamagedFileError& error) {
+      damaged_files[error.get_path()] = error.what();
+    } catch (const RemovedFileError& error) {
+      spdlog::debug("{}; listing the files again", error.what());
+    }
+  }
+}
+
+bool is_adjacent_chain(const std::vector<BackupChain>& chains, std::size_t index) {
+  return index > 0 && index < chains.size() &&
+         have_equal_ends(chains[index - 1].files.back(), chains[index].files.front());
+}
+
+std::vector<BackupReader> list_continued_files(const std::vector<BackupChain>& chains,
+                                               std::size_t index) {
+  std::vector<BackupReader> files = chains[index].files;
+  while (is_adjacent_chain(chains, ++index)) {
+    files.insert(files.end(), chains[index].files.begin() + 1, chains[index].files.end());
+  }
+  return files;
+}
+
+bool has_history(const BackupReader& file) try {
+  return file.get_manifest().is_full() && file.has_block(&proto::BackupBlock::has_history);
+} catch (const DamagedFileError& error) {
+  spdlog::warn("{}", error.what());
+  return false;
+}
+
 std::optional<std::size_t> find_history_chain(const std::vector<BackupChain>& chains,
-                                              std::size_t index) {
+                                              std::size_t index,
+                                              const std::set<storage::Path>& unusable_paths) {
   std::optional<std::size_t> nearest_index;
   for (;; --index) {
     const BackupReader& file = chains[index].files.front();
-    if (has_history(file)) {
-      if (!file.get_manifest().is_history_behind()) return index;
+    const bool is_behind = file.get_manifest().is_history_behind();
+    if (!unusable_paths.contains(file.get_path()) && (is_behind || has_history(file))) {
+      if (!is_behind) return index;
       if (!nearest_index) nearest_index = index;
     }
     if (!is_adjacent_chain(chains, index)) return nearest_index;
   }
 }
 
-}  // namespace
-
-std::vector<BackupChain> list_chains(storage::FileSystem& file_system, const storage::Path& source,
-                                     const InterruptionCheck& check_interruption) {
-  std::vector<BackupChain> chains(1);  // The first takes the error before any full file.
-  for (const storage::Path& path : std::filesystem::is_directory(source)
-                                       ? list_files(file_system, source)
-                                       : std::vector{source}) {
-    try {
-      BackupReader file(file_system, path, check_interruption);
-      if (file.get_manifest().is_full()) chains.emplace_back();
-      BackupChain& chain = chains.back();
-      if (!file.get_manifest().is_full() &&
-          (chain.files.empty() ||
-           !is_continuation(chain.files.back().get_manifest(), file.get_manifest()))) {
-        chain.detached_files.push_back(std::move(file));
-        throw storage::DamageError(path.string() + " continues a file that is missing");
-      }
-      chain.files.push_back(std::move(file));
-      if (!chain.error.empty()) chain.skipped_errors.push_back(std::exchange(chain.error, {}));
-    } catch (const storage::DamageError& error) {
-      if (chains.back().error.empty()) chains.back().error = error.what();
-    }
-  }
-  const std::string first_error = chains.front().error;
-  chains.erase(chains.begin());
-  if (chains.empty()) {
-    throw std::runtime_error(first_error.empty() ? source.string() + " has no backup file"
-                                                 : first_error);
-  }
-  if (!first_error.empty()) chains.front().skipped_errors.push_back(first_error);
-  return chains;
-}
-
-std::vector<BackupReader> select_files(const std::vector<BackupChain>& chains,
-                                       std::optional<std::int64_t> time_us) {
-  if (!time_us && chains.back().error.empty()) return chains.back().files;
-  std::vector<BackupReader> selected_files;
-  for (std::size_t index = chains.size(); time_us && index-- > 0;) {
-    if (*time_us < get_end_time_us(chains[index].files.front())) continue;
-    std::vector<BackupReader> files = list_continued_files(chains, index);
-    // A later chain may seem to cover the time because a clock was wrong at one of its ends.
-    const bool is_closer = selected_files.empty() || measure_step_us(files, *time_us) <
-                                                         measure_step_us(selected_files, *time_us);
-    if (is_closer && *time_us <= get_end_time_us(files.back()) &&
-        *time_us <= read_complete_time_us(files)) {
-      selected_files = std::move(files);
-    }
-  }
-  if (!selected_files.empty()) return selected_files;
-  const auto next_chain = std::ranges::find_if(chains, [&](const BackupChain& chain) {
-    return time_us && get_end_time_us(chain.files.front()) >= *time_us;
-  });
-  // Times are shown in milliseconds.
-  if (next_chain != chains.end() &&
-      read_complete_time_us({next_chain->files.data(), 1}) / 1'000 == *time_us / 1'000) {
-    return {next_chain->files.front()};
-  }
+RestorePoint select_restore_point(const std::vector<BackupChain>& chains,
+                                  std::optional<std::int64_t> time_us) {
+  if (!time_us && chains.back().error.empty())
+    return make_restore_point(chains.size() - 1, chains.back().files.back());
+  if (auto point = time_us ? find_restore_point(chains, *time_us) : std::nullopt) return *point;
   throw std::runtime_error(fmt::format(
       "the backup does not have {}. It can restore:\n{}",
       time_us ? history::format_time(*time_us) : "its latest records; choose a time with --at",
       describe_restorable_times(chains)));
 }
 
-std::vector<BackupReader> extend_to_history(const std::vector<BackupChain>& chains,
-                                            const std::vector<BackupReader>& files) {
-  const storage::Path& full_path = files.front().get_path();
-  std::size_t index = 0;
-  while (chains.at(index).files.front().get_path() != full_path) ++index;
-  try {
-    const std::optional<std::size_t> history_index = find_history_chain(chains, index);
-    if (!history_index) return files;
-    std::vector<BackupReader> extended_files = list_continued_files(chains, *history_index);
-    // Damage in the additional files must not prevent the restore of the world.
-    for (const BackupReader& file : extended_files) {
-      if (file.get_path() >= full_path) break;
-      file.read_blocks([](const auto&) {});
-    }
-    return extended_files;
-  } catch (const storage::DamageError& error) {
-    spdlog::warn("{}", error.what());
-    return files;
-  }
-}
-
 std::string describe_restorable_times(const std::vector<BackupChain>& chains) {
   std::vector<std::string> lines;
   for (std::size_t index = 0; index < chains.size(); ++index) {
     if (is_adjacent_chain(chains, index)) continue;
-    const std::vector<BackupReader> files = list_continued_files(chains, index);
-    // Rounded inward to the milliseconds that are shown, so that both ends can be typed.
-    const std::int64_t start_us = (get_end_time_us(files.front()) + 999) / 1'000 * 1'000;
-    const std::int64_t end_us = files.size() == 1 ? 0 : read_complete_time_us(files);
-    lines.push_back(start_us < end_us
-                        ? fmt::format("  {} to {}", history::format_time(start_us),
-                                      history::format_time(end_us))
-                        : "  " + history::format_time(read_complete_time_us({files.data(), 1})));
+    const std::size_t line_count = lines.size();
+    for (const TimeInterval& interval : read_time_intervals(list_continued_files(chains, index))) {
+      // Rounded inward to the milliseconds that are shown, so that both ends can be typed.
+      const std::int64_t start_us =
+          (interval.start_us + shown_precision_us - 1) / shown_precision_us * shown_precision_us;
+      if (start_us >= interval.end_us) continue;
+      lines.push_back(fmt::format("  {} to {}", history::format_time(start_us),
+                                  history::format_time(interval.end_us)));
+    }
+    if (lines.size() == line_count)
+      lines.push_back("  " + history::format_time(read_full_file_time_us(chains[index])));
   }
-  for (const BackupChain& chain : chains) {
-    lines.insert(lines.end(), chain.skipped_errors.begin(), chain.skipped_errors.end());
-    if (!chain.error.empty()) lines.push_back(chain.error);
-  }
+  std::ranges::copy(list_errors(chains), std::back_inserter(lines));
   return fmt::to_string(fmt::join(lines, "\n"));
 }
 
-std::vector<std::string> verify_chains(std::vector<BackupChain>& chains) {
-  std::vector<std::string> errors;
-  const auto verify_file = [&](const BackupReader& file) {
-    try {
-      file.read_blocks([](const auto&) {});
-    } catch (const storage::DamageError& error) {
-      errors.emplace_back(error.what());
+Verification verify_backup(storage::FileSystem& file_system, const storage::Path& source) try {
+  Verification verification;
+  std::set<storage::Path> read_paths;
+  read_intact_chains(file_system, source, {}, [&](const std::vector<BackupChain>& chains) {
+    for (const BackupChain& chain : chains) {
+      for (const auto* files : {&chain.files, &chain.detached_files}) {
+        for (const BackupReader& file : *files) {
+          if (read_paths.insert(file.get_path()).second) file.read_blocks([](const auto&) {});
+        }
+      }
     }
-  };
-  for (BackupChain& chain : chains) {
-    std::ranges::move(std::exchange(chain.skipped_errors, {}), std::back_inserter(errors));
-    const std::size_t error_count = errors.size();
-    for (const BackupReader& file : std::exchange(chain.files, {})) {
-      verify_file(file);
-      if (errors.size() == error_count) chain.files.push_back(file);
-    }
-    if (!chain.error.empty()) errors.push_back(std::exchange(chain.error, {}));
-    std::ranges::for_each(chain.detached_files, verify_file);
-  }
-  std::erase_if(chains, [](const BackupChain& chain) { return chain.files.empty(); });
-  return errors;
-}
-
-void prune_backups(storage::FileSystem& file_system, const storage::Path& directory,
-                   std::int64_t end_time_us, Duration retention, PruningOptions options) {
-  const std::int64_t time_us = history::limit_to_present(end_time_us) - to_microseconds(retention);
-  const std::vector<storage::Path> paths = list_files(file_system, directory);
-  const std::int64_t now_us = history::to_time_us(WallTime::clock::now());
-  std::size_t obsolete_count = 0;
-  for (std::size_t index = 0; index < paths.size(); ++index) {
-    try {
-      const BackupReader file(file_system, paths[index]);
-      if (get_end_time_us(file) > now_us) continue;  // A leader's clock was ahead.
-      if (get_end_time_us(file) > time_us) break;
-      if (!file.get_manifest().is_full()) continue;
-      if (options.verifies_full_file && index > 0) file.read_blocks([](const auto&) {});
-      obsolete_count = index;
-    } catch (const storage::DamageError& error) {
-      spdlog::error("{}", error.what());
-    }
-  }
-  const auto obsolete_paths = std::span(paths).first(obsolete_count);
-  std::set<storage::Path> kept_paths;
-  const auto keep_last_copy = [&](bool (*has_copy)(const BackupReader&)) {
-    const auto chain = find_newest_chain(file_system, obsolete_paths, has_copy);
-    if (!chain.empty() &&
-        find_newest_chain(file_system, std::span(paths).subspan(obsolete_count), has_copy)
-            .empty()) {
-      kept_paths.insert(chain.begin(), chain.end());
-    }
-  };
-  keep_last_copy(has_history);
-  if (!options.has_console_copy) keep_last_copy(has_console);
-  for (const auto& [account, chain] : find_last_console_copies(file_system, paths)) {
-    kept_paths.insert(chain.begin(), chain.end());
-  }
-  // Newest first, so that an interruption leaves chains that start with their full file.
-  for (const storage::Path& path : obsolete_paths | std::views::reverse) {
-    if (!kept_paths.contains(path)) file_system.remove_file(path);
-  }
+    verification = {describe_restorable_times(chains), !list_errors(chains).empty()};
+  });
+  return verification;
+} catch (const storage::DamageError& error) {
+  return {fmt::format("  nothing\n{}", error.what()), /*has_errors=*/true};
 }
 
 }  // namespace nimbara::backup

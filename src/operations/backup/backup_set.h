@@ -1,10 +1,11 @@
 // The files of a backup: one full file, or the directory of a continuous backup.
 #pragma once
 
+#include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
-#include "core/time.h"
 #include "operations/backup/backup_file.h"
 
 namespace nimbara::backup {
@@ -17,45 +18,59 @@ struct BackupChain {
   std::vector<BackupReader> detached_files;  // Later increments that continue a missing file.
 };
 
-// Returns one chain for each full file with an intact manifest, oldest first. Throws if there is
-// none.
-[[nodiscard]] std::vector<BackupChain> list_chains(
-    storage::FileSystem& file_system, const storage::Path& source,
-    const InterruptionCheck& check_interruption = {});
+// The error of each file that is known to be damaged.
+using DamagedFiles = std::map<storage::Path, std::string>;
 
-// Returns the files that a restore to `time_us` may read; without it, to the latest time. Throws
-// std::runtime_error, with the retained intervals, if no chain has the records of every shard up to
-// that time, or if the latest files are unusable. A full file is restored whole, so `time_us` may
-// be before its end if it is that file's own time.
-[[nodiscard]] std::vector<BackupReader> select_files(const std::vector<BackupChain>& chains,
-                                                     std::optional<std::int64_t> time_us);
+// Returns one chain for each full file with an intact manifest, oldest first. Throws
+// storage::DamageError if there is none.
+[[nodiscard]] std::vector<BackupChain> list_chains(storage::FileSystem& file_system,
+                                                   const storage::Path& source,
+                                                   const InterruptionCheck& check_interruption = {},
+                                                   const DamagedFiles& damaged_files = {});
 
-// Returns `files`, a result of select_files. If their full file has no current copy of the
-// history, the result starts from the nearest adjacent chain that has one, unless a file in between
-// is damaged.
-[[nodiscard]] std::vector<BackupReader> extend_to_history(const std::vector<BackupChain>& chains,
-                                                          const std::vector<BackupReader>& files);
+// Calls `read_chains` with the result of list_chains. If that meets a damaged or pruned file, calls
+// it again with the chains that remain without the file.
+void read_intact_chains(storage::FileSystem& file_system, const storage::Path& source,
+                        const InterruptionCheck& check_interruption,
+                        const std::function<void(const std::vector<BackupChain>&)>& read_chains);
 
-// Returns the times that the chains can restore, one interval or instant per line, and then
-// their errors.
-[[nodiscard]] std::string describe_restorable_times(const std::vector<BackupChain>& chains);
+// Returns whether the chain `index` starts at the cut where the previous one ends.
+[[nodiscard]] bool is_adjacent_chain(const std::vector<BackupChain>& chains, std::size_t index);
 
-// Reads every block, and returns the error of each damaged file. Truncates each chain before its
-// first damaged file, and removes it if that is its full file.
-[[nodiscard]] std::vector<std::string> verify_chains(std::vector<BackupChain>& chains);
+// Returns the files of the chain `index`, and the increments of the adjacent chains after it.
+[[nodiscard]] std::vector<BackupReader> list_continued_files(const std::vector<BackupChain>& chains,
+                                                             std::size_t index);
 
-struct PruningOptions {
-  bool has_console_copy = false;  // The newest file has the console's database; saves reading it.
-  // Keeps an earlier chain if a later full file has a damaged block. Set it unless a full file has
-  // just been written.
-  bool verifies_full_file = false;
+// Returns whether `file` has a copy of the history, and no damaged block before that.
+[[nodiscard]] bool has_history(const BackupReader& file);
+
+// Returns the nearest adjacent chain at or before `index` whose copy of the history reaches its
+// start, or else the nearest one with any copy. Ignores the full files in `unusable_paths`.
+[[nodiscard]] std::optional<std::size_t> find_history_chain(
+    const std::vector<BackupChain>& chains, std::size_t index,
+    const std::set<storage::Path>& unusable_paths = {});
+
+struct RestorePoint {
+  std::size_t chain_index = 0;
+  std::vector<LogIndex> last_indexes;  // The cut, in the files of list_continued_files.
 };
 
-// Removes the files of a continuous backup that no restore needs within `retention` before
-// `end_time_us`, or before the present if that is earlier. Keeps the newest chain that has a copy
-// of the history, and the newest whose full file has the console's database. Also keeps the last
-// copy of each console database that another has replaced.
-void prune_backups(storage::FileSystem& file_system, const storage::Path& directory,
-                   std::int64_t end_time_us, Duration retention, PruningOptions options = {});
+// Without `time_us`, returns the end of the backup. Throws std::runtime_error, with the restorable
+// times, if those lack `time_us`, or if the latest files are unusable.
+[[nodiscard]] RestorePoint select_restore_point(const std::vector<BackupChain>& chains,
+                                                std::optional<std::int64_t> time_us);
+
+// Returns the times that select_restore_point accepts, one interval or instant per line, and then
+// the errors of the chains.
+[[nodiscard]] std::string describe_restorable_times(const std::vector<BackupChain>& chains);
+
+struct Verification {
+  std::string description;  // As describe_restorable_times.
+  bool has_errors = false;
+};
+
+// Reads every block of every file.
+[[nodiscard]] Verification verify_backup(storage::FileSystem& file_system,
+                                         const storage::Path& source);
 
 }  // namespace nimbara::backup

@@ -20,6 +20,7 @@ using history::Database;
 namespace {
 
 constexpr Duration retry_lock_timeout = 100ms;  // After a failed export.
+constexpr Duration read_timeout = 4s;           // In addition to the timeout of a lock.
 
 std::string read_service_account(Database& database) {
   history::Statement row = database.prepare("SELECT account FROM service");
@@ -59,6 +60,17 @@ bool is_same_cluster(const BackupReader& file, const proto::BackupManifest& mani
 bool has_other_database(const BackupReader& file, const std::string& service_account) {
   const std::string& account = file.get_manifest().console_account();
   return !account.empty() && !service_account.empty() && account != service_account;
+}
+
+std::string describe_damaged_copy(const BackupReader& file, const history::DatabaseError& error) {
+  return fmt::format("the console's database in {} is damaged: {}", file.get_path().string(),
+                     error.what());
+}
+
+// Throws an error that is not the copy's.
+void report_damaged_copy(const BackupReader& file, const history::DatabaseError& error) {
+  if (error.is_resource_error()) throw error;
+  spdlog::warn("{}", describe_damaged_copy(file, error));
 }
 
 // An operation without a known result may have been applied.
@@ -105,42 +117,51 @@ ConsoleExporter::ConsoleExporter(storage::FileSystem& file_system, storage::Path
     : file_system_(file_system),
       database_file_(std::move(database_file)),
       temporary_path_(std::move(temporary_path)),
-      lock_timeout_(lock_timeout) {}
+      lock_timeout_(lock_timeout),
+      thread_(database_file_.string(), lock_timeout + read_timeout) {}
 
 ConsoleExporter::~ConsoleExporter() {
   std::error_code ignored_error;
   fs::remove(temporary_path_, ignored_error);
 }
 
-bool ConsoleExporter::has_pending_operation(std::int64_t last_id) const {
+bool ConsoleExporter::has_pending_operation(std::int64_t last_id) {
   return query_integer(fmt::format(
              "SELECT count(*) FROM operations WHERE result IS NULL AND +id <= {}", last_id)) != 0;
 }
 
-std::int64_t ConsoleExporter::read_last_operation_id() const {
+std::int64_t ConsoleExporter::read_last_operation_id() {
   return query_integer("SELECT max(id) FROM operations");
 }
 
-std::int64_t ConsoleExporter::query_integer(const std::string& statement) const {
+std::int64_t ConsoleExporter::query_integer(const std::string& statement) {
   try {
-    Database database(database_file_, Database::Access::read);
-    set_lock_timeout(database);
-    return database.query_integer(statement);
+    return thread_.run_task([source = make_source(), statement](Heartbeat&) {
+      Database database(source.database_file, Database::Access::read);
+      source.set_lock_timeout(database);
+      return database.query_integer(statement);
+    });
   } catch (const std::runtime_error&) {
     return 0;
   }
 }
 
-void ConsoleExporter::set_lock_timeout(Database& database) const {
-  database.execute(fmt::format("PRAGMA busy_timeout = {}",
-                               (has_failed_ ? retry_lock_timeout : lock_timeout_) / 1ms));
+ConsoleExporter::Source ConsoleExporter::make_source() const {
+  return {database_file_, temporary_path_, has_failed_ ? retry_lock_timeout : lock_timeout_};
+}
+
+void ConsoleExporter::Source::set_lock_timeout(Database& database) const {
+  database.execute(fmt::format("PRAGMA busy_timeout = {}", lock_timeout / 1ms));
 }
 
 ConsoleExport ConsoleExporter::export_database(BackupWriter& writer, bool is_full) {
   const std::optional<FinalOperation> previous = std::exchange(final_operation_, std::nullopt);
   const bool is_first_file = std::exchange(is_first_file_, false);
   try {
-    final_operation_ = copy_database(is_full ? std::nullopt : previous);
+    final_operation_ = thread_.run_task(
+        [source = make_source(), base = is_full ? std::nullopt : previous](Heartbeat& heartbeat) {
+          return source.copy_database(base, heartbeat);
+        });
     has_failed_ = false;
   } catch (const std::runtime_error& error) {
     has_failed_ = true;
@@ -169,10 +190,10 @@ ConsoleExport ConsoleExporter::export_database(BackupWriter& writer, bool is_ful
   return {.has_copy = true};
 }
 
-std::optional<ConsoleExporter::FinalOperation> ConsoleExporter::copy_database(
-    std::optional<FinalOperation> base) {
-  if (!fs::exists(database_file_)) return std::nullopt;
-  Database database(database_file_, Database::Access::read);
+std::optional<ConsoleExporter::FinalOperation> ConsoleExporter::Source::copy_database(
+    std::optional<FinalOperation> base, Heartbeat& heartbeat) const {
+  if (!fs::exists(database_file)) return std::nullopt;
+  Database database(database_file, Database::Access::read);
   set_lock_timeout(database);
   database.execute("BEGIN");
   if (database.query_integer("PRAGMA user_version") == 0) return std::nullopt;
@@ -181,19 +202,18 @@ std::optional<ConsoleExporter::FinalOperation> ConsoleExporter::copy_database(
       database.query_integer("SELECT coalesce((SELECT min(+id) - 1 FROM operations WHERE result IS "
                              "NULL), (SELECT max(id) FROM operations))"));
 
-  const auto file = file_system_.open_file(temporary_path_, storage::OpenMode::create);
-  fs::permissions(temporary_path_, fs::perms::owner_read | fs::perms::owner_write);
+  heartbeat.report_progress();
+  create_private_file(temporary_path);
   // The row differs if the database was replaced or migrated since the previous file.
   if (base && read_operation(database, base->id) == *base) {
     copy_changes(base->id);
     return final_operation;
   }
-  // copy_to does not parse the pages, and a restore would fail on a damaged one.
-  if (database.query_integer("SELECT count(*) FROM pragma_quick_check WHERE quick_check != 'ok'") !=
-      0) {
-    throw std::runtime_error("the database fails PRAGMA quick_check");
-  }
-  database.copy_to(temporary_path_);
+  database.copy_to(temporary_path, [&] { heartbeat.report_progress(); });
+  Database copy(temporary_path, Database::Access::create);
+  heartbeat.suspend_timeout();
+  copy.check_pages();
+  heartbeat.report_progress();
   return final_operation;
 }
 
@@ -204,11 +224,11 @@ ConsoleExporter::FinalOperation ConsoleExporter::read_operation(Database& databa
           database.query_integer("PRAGMA user_version"), read_service_account(database)};
 }
 
-void ConsoleExporter::copy_changes(std::int64_t final_id) const {
-  Database copy(temporary_path_, Database::Access::create);
+void ConsoleExporter::Source::copy_changes(std::int64_t final_id) const {
+  Database copy(temporary_path, Database::Access::create);
   copy.execute("PRAGMA main.journal_mode = OFF; PRAGMA main.synchronous = OFF");
   set_lock_timeout(copy);
-  copy.prepare("ATTACH ? AS source").run(fs::absolute(database_file_).string());
+  copy.prepare("ATTACH ? AS source").run(fs::absolute(database_file).string());
   copy.execute(fmt::format(R"(
     BEGIN;
     CREATE TABLE final_operation AS SELECT {0} AS id;
@@ -237,18 +257,36 @@ void ConsoleImporter::add_block(const proto::BackupBlock& block) {
 
 void ConsoleImporter::finish_file(const BackupReader& file) {
   last_file_ = file;
-  if (!copy_) return;
-  last_copy_file_ = file;
-  merge_copy();
+  if (copy_ && try_merge_copy(file)) last_copy_file_ = file;
 }
 
-void ConsoleImporter::merge_copy() {
-  if (summarize_copy(copy_path_).is_whole) {
-    std::exchange(copy_, nullptr)->sync();
-    file_system_.rename_file(copy_path_, database_file_);
-    file_system_.sync_directory(database_file_.parent_path());
-    return;
+bool ConsoleImporter::try_merge_copy(const BackupReader& file) {
+  try {
+    Database(copy_path_, Database::Access::create).check_pages();
+    if (summarize_copy(copy_path_).is_whole) {
+      std::exchange(copy_, nullptr)->sync();
+      file_system_.rename_file(copy_path_, database_file_);
+      file_system_.sync_directory(database_file_.parent_path());
+      has_skipped_copy_ = false;
+    } else if (!has_skipped_copy_ && fs::exists(database_file_)) {
+      merge_changes();
+    } else {
+      has_skipped_copy_ = true;
+    }
+  } catch (const history::DatabaseError& error) {
+    report_damaged_copy(file, error);
+    has_skipped_copy_ = true;
   }
+  discard_copy();
+  return !has_skipped_copy_;
+}
+
+void ConsoleImporter::discard_copy() {
+  copy_.reset();
+  fs::remove(copy_path_);
+}
+
+void ConsoleImporter::merge_changes() {
   attach_copy().execute(R"(
     BEGIN;
     DELETE FROM main.members;
@@ -257,7 +295,6 @@ void ConsoleImporter::merge_copy() {
     DELETE FROM main.operations WHERE id > (SELECT id FROM copy.final_operation);
     INSERT INTO main.operations SELECT * FROM copy.operations;
     COMMIT)");
-  file_system_.remove_file(copy_path_);
 }
 
 void ConsoleImporter::import_earlier_copy(const std::vector<BackupChain>& chains,
@@ -283,17 +320,17 @@ bool ConsoleImporter::import_later_copy(const BackupReader& file) {
   if (has_other_database(file, imported.service_account)) return false;
   try {
     add_blocks(file);
+    if (copy_ && summarize_copy(copy_path_).is_whole && has_last_operation(copy_path_, imported)) {
+      finish_file(file);
+      return !has_skipped_copy_;
+    }
   } catch (const storage::DamageError& error) {
     spdlog::warn("{}", error.what());
+  } catch (const history::DatabaseError& error) {
+    report_damaged_copy(file, error);
   }
-  if (!copy_) return false;
-  if (!summarize_copy(copy_path_).is_whole || !has_last_operation(copy_path_, imported)) {
-    copy_.reset();
-    file_system_.remove_file(copy_path_);
-    return false;
-  }
-  finish_file(file);
-  return true;
+  discard_copy();
+  return false;
 }
 
 void ConsoleImporter::import_nearest_copy(const std::vector<BackupChain>& chains) {
@@ -372,7 +409,7 @@ void ConsoleImporter::add_blocks(const BackupReader& file) {
   try {
     file.read_blocks([&](const proto::BackupBlock& block) { add_block(block); });
   } catch (const storage::DamageError&) {
-    if (std::exchange(copy_, nullptr)) file_system_.remove_file(copy_path_);
+    discard_copy();
     throw;
   }
 }
@@ -381,7 +418,7 @@ std::optional<SavedAccess> ConsoleImporter::read_access(const BackupReader& file
   add_blocks(file);
   if (!std::exchange(copy_, nullptr)) return std::nullopt;
   SavedAccess access;
-  {
+  try {
     Database copy(copy_path_, Database::Access::create);
     // Schema version 1 has no scopes, so it limits none.
     if (copy.prepare("SELECT * FROM members").get_column_count() == 4) {
@@ -396,8 +433,12 @@ std::optional<SavedAccess> ConsoleImporter::read_access(const BackupReader& file
                                 read_service_account(copy) != read_console_account();
     read_withdrawals(copy, is_replacement ? 0 : restore_id, access);
     read_ban_operations(copy, access);
+  } catch (const history::DatabaseError& error) {
+    discard_copy();
+    if (error.is_resource_error()) throw;
+    throw storage::DamageError(describe_damaged_copy(file, error));
   }
-  file_system_.remove_file(copy_path_);
+  discard_copy();
   return access;
 }
 

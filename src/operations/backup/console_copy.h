@@ -8,6 +8,7 @@
 #include <set>
 
 #include "operations/backup/backup_set.h"
+#include "operations/backup/watched_thread.h"
 #include "operations/console/members.h"
 #include "operations/history/database/sqlite.h"
 #include "operations/history/follower/city_state.h"
@@ -26,10 +27,11 @@ class ConsoleExporter {
                   storage::Path temporary_path, Duration lock_timeout = 30s);
   ~ConsoleExporter();
 
-  // These two treat an unreadable database as empty; export_database reports it.
-  [[nodiscard]] std::int64_t read_last_operation_id() const;
+  // These two treat an unreadable database as empty; export_database reports it. A database whose
+  // reads hang is unreadable.
+  [[nodiscard]] std::int64_t read_last_operation_id();
   // Returns whether an operation up to `last_id` has no result.
-  [[nodiscard]] bool has_pending_operation(std::int64_t last_id) const;
+  [[nodiscard]] bool has_pending_operation(std::int64_t last_id);
   // Adds nothing if the database does not exist or can't be copied. Throws the errors of `writer`.
   ConsoleExport export_database(BackupWriter& writer, bool is_full);
 
@@ -43,19 +45,30 @@ class ConsoleExporter {
     bool operator==(const FinalOperation&) const = default;
   };
 
+  // All that a task of thread_ uses.
+  struct Source {
+    storage::Path database_file;
+    storage::Path temporary_path;
+    Duration lock_timeout;
+
+    // Writes temporary_path: the changes after `base` if possible, or else the whole database.
+    // Returns no value if the database does not exist.
+    [[nodiscard]] std::optional<FinalOperation> copy_database(std::optional<FinalOperation> base,
+                                                              Heartbeat& heartbeat) const;
+    void set_lock_timeout(history::Database& database) const;
+    void copy_changes(std::int64_t final_id) const;
+  };
+
   [[nodiscard]] static FinalOperation read_operation(history::Database& database, std::int64_t id);
+  [[nodiscard]] Source make_source() const;
   // Returns 0 if the database does not exist or is unreadable.
-  [[nodiscard]] std::int64_t query_integer(const std::string& statement) const;
-  // Writes temporary_path_: the changes after `base` if possible, or else the whole database.
-  // Returns no value if the database does not exist.
-  [[nodiscard]] std::optional<FinalOperation> copy_database(std::optional<FinalOperation> base);
-  void set_lock_timeout(history::Database& database) const;
-  void copy_changes(std::int64_t final_id) const;
+  [[nodiscard]] std::int64_t query_integer(const std::string& statement);
 
   storage::FileSystem& file_system_;
   storage::Path database_file_;
   storage::Path temporary_path_;
   Duration lock_timeout_;
+  WatchedThread thread_;
   std::optional<FinalOperation> final_operation_;
   std::string service_account_;  // The account of the last copy.
   bool has_failed_ = false;      // The last export.
@@ -91,7 +104,7 @@ class ConsoleImporter {
  public:
   ConsoleImporter(storage::FileSystem& file_system, const storage::Path& console_directory);
 
-  // Call these two for each file of a chain, in order.
+  // Call these two for each file of a chain, in order. They skip a damaged database.
   void add_block(const proto::BackupBlock& block);
   void finish_file(const BackupReader& file);
   // If the last finished file lacks the database, imports its first later copy in `chains`, or else
@@ -111,7 +124,10 @@ class ConsoleImporter {
   [[nodiscard]] bool has_operation(const BanOperation& operation) const;
 
  private:
-  void merge_copy();
+  // Returns false if the added blocks are damaged, or continue a damaged copy.
+  [[nodiscard]] bool try_merge_copy(const BackupReader& file);
+  void merge_changes();
+  void discard_copy();
   // Unless the database exists, imports the last copy that `chains` have before `last_file`.
   void import_earlier_copy(const std::vector<BackupChain>& chains, const BackupReader& last_file);
   // Returns false unless `file` has a whole copy that continues the imported database, if any.
@@ -128,6 +144,7 @@ class ConsoleImporter {
   storage::Path database_file_;
   storage::Path copy_path_;
   std::unique_ptr<storage::File> copy_;
+  bool has_skipped_copy_ = false;               // Since the last whole copy.
   std::optional<BackupReader> last_file_;       // Passed to finish_file.
   std::optional<BackupReader> last_copy_file_;  // The last of those that has the database.
 };

@@ -15,13 +15,19 @@ namespace {
 using history::Database;
 
 constexpr int max_block_row_count = 50'000;
+// The backup writes no file while it waits for either.
+constexpr Duration lock_timeout = 5s;
+constexpr Duration read_timeout = lock_timeout + 1s;
+
+using OrderBlocks = std::vector<proto::BackupBlock::HistoryOrder>;
 
 LogIndex read_log_index(Database& database, int shard) {
   history::Statement row = database.prepare("SELECT log_index FROM shards WHERE shard = ?");
   return row.bind(shard).step() ? row.get_integer<LogIndex>(0) : LogIndex{};
 }
 
-void export_rows(Database& database, std::int64_t after_sequence, BackupWriter& writer) {
+OrderBlocks read_order(Database& database, std::int64_t after_sequence, Heartbeat& heartbeat) {
+  OrderBlocks blocks;
   proto::BackupBlock::HistoryOrder order;
   history::Statement rows = database.prepare(
       "SELECT sequence, shard, log_index, ordinal FROM entries WHERE sequence > ? ORDER BY 1");
@@ -31,7 +37,8 @@ void export_rows(Database& database, std::int64_t after_sequence, BackupWriter& 
     row.set_shard(rows.get_integer<std::uint32_t>(1));
     row.set_log_index(rows.get_integer<std::uint64_t>(2));
     row.set_ordinal(rows.get_integer(3));
-    if (order.rows_size() == max_block_row_count) writer.add_order(std::exchange(order, {}));
+    if (order.rows_size() == max_block_row_count) blocks.push_back(std::exchange(order, {}));
+    heartbeat.report_progress();
   }
   for (auto webhooks = database.prepare("SELECT name, sequence FROM webhooks"); webhooks.step();) {
     (*order.mutable_webhook_cursors())[webhooks.get_bytes(0)] =
@@ -41,68 +48,85 @@ void export_rows(Database& database, std::int64_t after_sequence, BackupWriter& 
   for (int shard = 0; shard <= last_shard; ++shard) {
     order.add_ordered_indexes(to_number(read_log_index(database, shard)));
   }
-  writer.add_order(std::move(order));
+  blocks.push_back(std::move(order));
+  return blocks;
+}
+
+// Returns no value for a database that is missing, new or of another log.
+std::optional<Database> open_database(const storage::Path& file, std::uint64_t expected_log_id) {
+  if (!std::filesystem::exists(file)) return std::nullopt;
+  Database probe(file, Database::Access::read);
+  probe.execute(fmt::format("PRAGMA busy_timeout = {}", lock_timeout / 1ms));
+  if (probe.query_integer("PRAGMA user_version") == 0) return std::nullopt;
+  Database database = history::open_for_reading(file);
+  const auto log_id = static_cast<std::uint64_t>(
+      database.query_integer("SELECT log_id FROM shards WHERE shard = 0"));
+  if (log_id != 0 && log_id != expected_log_id) return std::nullopt;
+  return database;
 }
 
 }  // namespace
 
-OrderExporter::OrderExporter(storage::Path database_file, std::uint64_t log_id)
-    : database_file_(std::move(database_file)), log_id_(log_id) {
-  read_database([&](Database& database) { position_ = read_end(database); });
-}
-
-bool OrderExporter::is_history_behind(const proto::BackupManifest& manifest) const {
-  bool is_behind = false;
-  read_database([&](Database& database) {
-    for (int shard = 0; shard < manifest.shards_size(); ++shard) {
-      is_behind |= read_log_index(database, shard) < LogIndex{manifest.shards(shard).end_index()};
-    }
-  });
-  return is_behind;
-}
-
-bool OrderExporter::export_order(BackupWriter& writer) {
-  const Position start = std::exchange(position_, {});
-  bool is_continued = false;
-  const bool is_readable = read_database([&](Database& database) {
-    position_ = read_end(database);
-    if (position_.inode != start.inode || position_.gap_count != start.gap_count ||
-        position_.sequence < start.sequence) {
-      return;
-    }
-    export_rows(database, start.sequence, writer);
-    is_continued = true;
-  });
-  if (is_continued) return true;
-  proto::BackupBlock::HistoryOrder order;
-  order.set_is_interrupted(true);
-  writer.add_order(std::move(order));
-  return !is_readable;
-}
-
-bool OrderExporter::read_database(const std::function<void(Database&)>& read) const {
+template <typename Reader>
+std::optional<std::invoke_result_t<Reader, Database&, Heartbeat&>> OrderExporter::read_database(
+    Reader read) const {
+  if (is_database_ignored_) return std::nullopt;
   try {
-    if (!std::filesystem::exists(database_file_)) return false;
-    Database probe(database_file_, Database::Access::read);
-    probe.execute("PRAGMA busy_timeout = 5000");  // The backup writes no file while it waits.
-    if (probe.query_integer("PRAGMA user_version") == 0) return false;
-    Database database = history::open_for_reading(database_file_);
-    const auto log_id = static_cast<std::uint64_t>(
-        database.query_integer("SELECT log_id FROM shards WHERE shard = 0"));
-    if (log_id != 0 && log_id != log_id_) return false;
-    read(database);
-    return true;
-  } catch (const storage::IoError&) {
-    throw;  // The error concerns the backup file.
+    return thread_->run_task(
+        [file = database_file_, log_id = log_id_, read = std::move(read)](Heartbeat& heartbeat) {
+          std::optional<Database> database = open_database(file, log_id);
+          heartbeat.report_progress();
+          return database ? std::optional(read(*database, heartbeat)) : std::nullopt;
+        });
   } catch (const std::runtime_error& error) {
     spdlog::error("{}; the backup continues without the history's sequences", error.what());
-    return false;
+    return std::nullopt;
   }
 }
 
-OrderExporter::Position OrderExporter::read_end(Database& database) const {
+OrderExporter::OrderExporter(storage::Path database_file, std::uint64_t log_id)
+    : database_file_(std::move(database_file)),
+      log_id_(log_id),
+      thread_(std::make_shared<WatchedThread>(database_file_.string(), read_timeout)) {
+  position_ = read_database([file = database_file_](Database& database, Heartbeat&) {
+                return read_end(database, file);
+              }).value_or(Position{});
+}
+
+bool OrderExporter::is_history_behind(const proto::BackupManifest& manifest) const {
+  const auto is_behind = [manifest](Database& database, Heartbeat&) {
+    for (int shard = 0; shard < manifest.shards_size(); ++shard) {
+      if (read_log_index(database, shard) < LogIndex{manifest.shards(shard).end_index()})
+        return true;
+    }
+    return false;
+  };
+  return read_database(is_behind).value_or(false);
+}
+
+bool OrderExporter::export_order(BackupWriter& writer) {
+  auto result = read_database([file = database_file_, start = std::exchange(position_, {})](
+                                  Database& database, Heartbeat& heartbeat) {
+    const Position end = read_end(database, file);
+    const bool is_continued = end.inode == start.inode && end.gap_count == start.gap_count &&
+                              end.sequence >= start.sequence;
+    return std::pair(
+        end, is_continued ? read_order(database, start.sequence, heartbeat) : OrderBlocks());
+  });
+  if (result) position_ = result->first;
+  if (result && !result->second.empty()) {
+    for (auto& order : result->second) writer.add_order(std::move(order));
+    return true;
+  }
+  proto::BackupBlock::HistoryOrder order;
+  order.set_is_interrupted(true);
+  writer.add_order(std::move(order));
+  return !result;
+}
+
+OrderExporter::Position OrderExporter::read_end(Database& database, const storage::Path& file) {
   struct stat status {};
-  return {::stat(database_file_.c_str(), &status) == 0 ? status.st_ino : 0,
+  return {::stat(file.c_str(), &status) == 0 ? status.st_ino : 0,
           database.query_integer("SELECT count(*) FROM gaps"),
           database.query_integer(database.query_integer("PRAGMA user_version") == 1
                                      ? "SELECT max(sequence) FROM entries"

@@ -6,11 +6,13 @@
 #include <span>
 
 #include "operations/backup/backup_file.h"
+#include "operations/backup/watched_thread.h"
 #include "operations/history/service/history_writer.h"
 
 namespace nimbara::backup {
 
-// A position in the history database, which counts as absent if it is unreadable.
+// A position in the history database, which counts as absent if it is unreadable or
+// its reads hang.
 class OrderExporter {
  public:
   // Starts at the database's end. One whose shard 0 has another log than `log_id` counts as absent.
@@ -21,6 +23,9 @@ class OrderExporter {
   // Adds the sequences from the position on, and advances it. Adds a mark instead if the database
   // was created, replaced or lost, or has got a gap. Returns false if it then needs a new copy.
   [[nodiscard]] bool export_order(BackupWriter& writer);
+  // For a database that has diverged from the log: it counts as absent from now on.
+  void ignore_database() { is_database_ignored_ = true; }
+  [[nodiscard]] bool is_database_ignored() const { return is_database_ignored_; }
 
  private:
   struct Position {
@@ -29,13 +34,17 @@ class OrderExporter {
     std::int64_t sequence = 0;
   };
 
-  // Returns whether `read` has completed.
-  bool read_database(const std::function<void(history::Database&)>& read) const;
-  [[nodiscard]] Position read_end(history::Database& database) const;
+  // Returns the result of `read`, which is a task of WatchedThread, or no value if it has failed.
+  template <typename Reader>
+  [[nodiscard]] std::optional<std::invoke_result_t<Reader, history::Database&, Heartbeat&>>
+  read_database(Reader read) const;
+  [[nodiscard]] static Position read_end(history::Database& database, const storage::Path& file);
 
   storage::Path database_file_;
   std::uint64_t log_id_;
+  std::shared_ptr<WatchedThread> thread_;
   Position position_;
+  bool is_database_ignored_ = false;
 };
 
 // Writes the entries of a replay with their saved sequences. An entry without one gets a sequence

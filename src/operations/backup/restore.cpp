@@ -30,7 +30,12 @@ constexpr std::int64_t max_byte_count = std::numeric_limits<std::int64_t>::max()
 constexpr history::Retention unlimited_retention{Duration::max(), max_byte_count, max_byte_count,
                                                  max_byte_count};
 
-// Checks the whole file too. Without a history in it, the indexer starts one with a gap.
+class ReshardingError final : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Without a history in the file, the indexer starts one with a gap.
 void extract_history(storage::FileSystem& file_system, const BackupReader& full_file,
                      const storage::Path& history_directory) {
   file_system.create_directory(history_directory);
@@ -42,6 +47,24 @@ void extract_history(storage::FileSystem& file_system, const BackupReader& full_
     offset += block.history().size();
   });
   database->sync();
+  if (offset == 0) return;
+  history::Database(history::get_database_file(history_directory),
+                    history::Database::Access::create)
+      .check_pages();
+}
+
+// The replay compares the record at a cursor only if the backup has that record.
+void check_earlier_cursors(const std::map<ShardId, history::ShardCursor>& cursors,
+                           const proto::BackupManifest& manifest, history::CityState& state) {
+  for (const auto& [shard, cursor] : cursors) {
+    if (std::cmp_greater_equal(to_number(shard), manifest.shards_size()) ||
+        (to_number(cursor.log_index) <= manifest.shards(static_cast<int>(shard)).start_index() &&
+         history::is_cursor_replaced(cursor, {},
+                                     state.get_shard(shard).authority.get_metadata().lineage))) {
+      throw std::runtime_error(fmt::format("it has entry {} of shard {}, which the log lacks",
+                                           to_number(cursor.log_index), to_number(shard)));
+    }
+  }
 }
 
 // Returns a number that is 1/64 to 1/16 of the unused ones higher than `last_number`.
@@ -66,7 +89,13 @@ void skip_original_ids(history::CityState::Shard& shard) {
 std::vector<std::string> change_shard_count(std::size_t shard_count, history::CityState& state,
                                             history::Indexer& indexer) {
   const auto former_count = static_cast<std::uint32_t>(state.get_shards().size());
-  indexer.replace_shards(replace_districts(state, shard_count));
+  history::CityState shards;
+  try {
+    shards = replace_districts(state, shard_count);
+  } catch (const std::runtime_error& error) {
+    throw ReshardingError(error.what());
+  }
+  indexer.replace_shards(std::move(shards));
   for (std::uint32_t shard = former_count; shard < shard_count; ++shard)
     skip_original_ids(state.get_shard(ShardId{shard}));
   return describe_districts(state);
@@ -143,14 +172,15 @@ std::string make_restored_state(const history::CityState::Shard& shard, const Au
 
 RestoreResult replay_chain(const std::vector<BackupReader>& chain,
                            const std::vector<BackupChain>& chains,
-                           std::optional<std::int64_t> time_us, history::CityState& state,
+                           const std::vector<LogIndex>& last_indexes, history::CityState& state,
                            history::Indexer& indexer, ConsoleImporter console) {
+  const std::map<ShardId, history::ShardCursor> cursors = indexer.get_writer().read_cursors();
   OrderImporter order(chain, indexer.get_writer());
   indexer.redirect_entries(std::bind_front(&OrderImporter::write_entry, &order));
   const ChainReplay::Databases databases{indexer, order, console};
-  ChainReplay replay(state, &databases,
-                     time_us ? find_cut(chain, *time_us) : std::vector<LogIndex>());
+  ChainReplay replay(state, &databases, last_indexes);
   replay.replay_files(chain);
+  check_earlier_cursors(cursors, chain.front().get_manifest(), state);
   indexer.redirect_entries({});
   order.skip_original_sequences();
   console.import_nearest_copy(chains);
@@ -229,20 +259,23 @@ void write_replicas(storage::FileSystem& file_system, const RestoreOptions& opti
       history::HistoryReader(history::get_database_file(history_directory)).read_gaps().size();
 }
 
+// Replays from the chain `history_index` with its copy of the history, or without any.
 RestoreResult write_cluster_data(storage::FileSystem& file_system,
-                                 const std::vector<BackupReader>& chain,
-                                 const std::vector<BackupChain>& chains,
+                                 const std::vector<BackupChain>& chains, const RestorePoint& point,
+                                 std::optional<std::size_t> history_index,
                                  const RestoreOptions& options, const ClusterDirectory& directory,
                                  const Deployment& deployment) {
   const std::optional<std::int64_t> time_us = options.time_us;
+  const std::vector<BackupReader> chain =
+      list_continued_files(chains, history_index.value_or(point.chain_index));
   const proto::BackupManifest& manifest = chain.front().get_manifest();
   const storage::Path history_directory = history::get_history_directory(directory.get_root());
-  extract_history(file_system, chain.front(), history_directory);
+  if (history_index) extract_history(file_system, chain.front(), history_directory);
   history::CityState state;
   history::Indexer indexer(file_system, history_directory, unlimited_retention, state);
   indexer.set_state_time(manifest.end_time_us());
   const storage::Path console_directory = console::get_console_directory(directory.get_root());
-  RestoreResult result = replay_chain(chain, chains, time_us, state, indexer,
+  RestoreResult result = replay_chain(chain, chains, point.last_indexes, state, indexer,
                                       ConsoleImporter(file_system, console_directory));
   if (std::filesystem::exists(console::get_database_file(console_directory))) {
     if (time_us) {
@@ -264,6 +297,48 @@ RestoreResult write_cluster_data(storage::FileSystem& file_system,
   register_accounts(restrictions, state, indexer);
   write_replicas(file_system, options, directory, deployment, restrictions, state, indexer, result);
   return result;
+}
+
+// A damaged page or a lost record can make any step fail, so every error counts as the history's,
+// unless another cause is known. A restore without the history then shows whether it was.
+bool may_be_history_error(const std::exception& error) {
+  if (const auto* database_error = dynamic_cast<const history::DatabaseError*>(&error))
+    return !database_error->is_resource_error();
+  return dynamic_cast<const Interruption*>(&error) == nullptr &&
+         dynamic_cast<const DamagedFileError*>(&error) == nullptr &&
+         dynamic_cast<const storage::IoError*>(&error) == nullptr &&
+         dynamic_cast<const std::system_error*>(&error) == nullptr &&
+         dynamic_cast<const ReshardingError*>(&error) == nullptr &&
+         dynamic_cast<const std::bad_alloc*>(&error) == nullptr;
+}
+
+// Uses the best copy of the history with which the restore succeeds.
+RestoreResult restore_point(storage::FileSystem& file_system,
+                            const std::vector<BackupChain>& chains, const RestorePoint& point,
+                            const RestoreOptions& options, const Deployment& deployment,
+                            const std::function<void()>& report_losses) {
+  for (std::set<storage::Path> unusable_paths;;) {
+    const std::optional<std::size_t> history_index =
+        find_history_chain(chains, point.chain_index, unusable_paths);
+    bool has_started = false;
+    try {
+      RestoreResult result;
+      create_cluster_directory(
+          options.directory, deployment, [&](const ClusterDirectory& directory) {
+            report_losses();
+            has_started = true;
+            result = write_cluster_data(file_system, chains, point, history_index, options,
+                                        directory, deployment);
+          });
+      return result;
+    } catch (const std::exception& error) {
+      if (!has_started || !history_index || !may_be_history_error(error)) throw;
+      const storage::Path& path = chains[*history_index].files.front().get_path();
+      spdlog::warn("the restore fails with the history of {}: {}; trying without that copy",
+                   path.string(), error.what());
+      unusable_paths.insert(path);
+    }
+  }
 }
 
 std::vector<console::Member> copy_console(storage::FileSystem& file_system,
@@ -326,22 +401,21 @@ RestoreResult write_repaired_data(storage::FileSystem& file_system, RepairedCut 
 
 RestoreResult restore_cluster(const RestoreOptions& options) {
   storage::PosixFileSystem file_system;
-  const std::vector<BackupChain> chains =
-      list_chains(file_system, options.source, options.check_interruption);
-  const auto chain = select_files(chains, options.time_us);
-  std::ignore = options.read_erasures();  // It may throw, which should precede the replay.
-  const Deployment deployment = options.make_deployment(chain.front().get_manifest().shards_size());
   RestoreResult result;
-  create_cluster_directory(options.directory, deployment, [&](const ClusterDirectory& directory) {
-    options.report_losses(
-        {.cut_time_us = options.time_us ? *options.time_us : read_complete_time_us(chain)});
-    // A full file that is restored whole may end after the time, which a replay would not reach.
-    const bool is_whole_file =
-        options.time_us && *options.time_us <= chain.front().get_manifest().end_time_us();
-    result =
-        write_cluster_data(file_system, is_whole_file ? chain : extend_to_history(chains, chain),
-                           chains, options, directory, deployment);
-  });
+  std::optional<std::int64_t> reported_time_us;
+  const auto restore_chains = [&](const std::vector<BackupChain>& chains) {
+    const RestorePoint point = select_restore_point(chains, options.time_us);
+    const std::vector<BackupReader>& files = chains[point.chain_index].files;
+    std::ignore = options.read_erasures();  // It may throw, which should precede the replay.
+    const Deployment deployment = options.make_deployment(point.last_indexes.size());
+    result = restore_point(file_system, chains, point, options, deployment, [&] {
+      const std::int64_t time_us =
+          options.time_us ? *options.time_us : read_complete_time_us(files);
+      if (std::exchange(reported_time_us, time_us) != time_us)
+        options.report_losses({.cut_time_us = time_us});
+    });
+  };
+  read_intact_chains(file_system, options.source, options.check_interruption, restore_chains);
   return result;
 }
 

@@ -172,8 +172,13 @@ void format_data_directories(const ClusterDirectory& directory, const Deployment
 // It exists from before the first other entry until cluster.toml is written.
 constexpr std::string_view incomplete_marker_name = ".incomplete";
 // In the order of their removal.
-constexpr std::array<std::string_view, 5> created_entry_names{
-    "data", "history", "console", "credentials", incomplete_marker_name};
+constexpr std::array<std::string_view, 7> created_entry_names{"data",
+                                                              "history",
+                                                              "console",
+                                                              "credentials",
+                                                              "erasures.txt",
+                                                              "erasures.txt.temporary",
+                                                              incomplete_marker_name};
 
 bool has_only_incomplete_entries(const ClusterDirectory& directory) {
   return directory.is_incomplete() &&

@@ -117,7 +117,8 @@ bool run_backup(const Input& input) {
   try {
     const auto chains = backup::list_chains(file_system, directory);
     std::ignore = backup::describe_restorable_times(chains);
-    for (const backup::BackupReader& file : backup::select_files(chains, std::nullopt)) {
+    const backup::RestorePoint point = backup::select_restore_point(chains, std::nullopt);
+    for (const backup::BackupReader& file : chains[point.chain_index].files) {
       file.read_blocks([](const proto::BackupBlock& /*block*/) {});
     }
     return true;

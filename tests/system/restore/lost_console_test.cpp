@@ -1,4 +1,5 @@
 // The console's database is lost or damaged while a continuous backup runs.
+#include "operations/backup/backup_pruning.h"
 #include "operations/console/database.h"
 #include "tests/system/restore/restore_fixture.h"
 

@@ -78,6 +78,7 @@ class RestoreTest : public AuthorityTest {
     for (const int shard : {0, 1})
       manifest.mutable_shards(shard)->set_end_index(saved_indexes[shard]);
     manifest.set_end_time_us(std::ranges::max(last_times_us_));
+    if (add_blocks) add_blocks(writer, manifest);
     if (order) {
       std::ignore = order->export_order(writer);
     }
@@ -136,6 +137,7 @@ class RestoreTest : public AuthorityTest {
   std::array<std::uint64_t, 2> saved_indexes{initial_state.index(), initial_state.index()};
   std::uint64_t first_log_id = 10;
   std::optional<OrderExporter> order;
+  std::function<void(BackupWriter&, proto::BackupManifest&)> add_blocks;
 
  private:
   ConsoleExporter console_{file_system, console::get_database_file(get_path("console")),

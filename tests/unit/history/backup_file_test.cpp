@@ -1,7 +1,7 @@
 // Backup files, and the directory of a continuous backup.
 #include <fstream>
 
-#include "operations/backup/backup_set.h"
+#include "operations/backup/backup_pruning.h"
 #include "storage/files.h"
 #include "storage/posix_file_system.h"
 #include "tests/support/error_matchers.h"
@@ -20,7 +20,9 @@ class BackupFileTest : public testing::Test {
   void write_file(std::uint64_t number, bool is_full, std::int64_t end_index) {
     BackupWriter writer(file_system, directory.get_path() / "temporary");
     if (is_full) writer.add_state({}, "state");
-    writer.add_entry({}, "record");
+    proto::RecordTime record;
+    record.set_wall_time_us(to_time_us(end_index));
+    writer.add_entry({}, record.SerializeAsString());
     proto::BackupManifest manifest;
     manifest.set_is_full(is_full);
     manifest.set_end_time_us(to_time_us(end_index));
@@ -43,7 +45,8 @@ class BackupFileTest : public testing::Test {
   }
   static std::int64_t to_time_us(std::int64_t hours) { return hours * 3'600'000'000; }
   storage::Path select_full_file(std::optional<std::int64_t> time_us) {
-    return select_files(list_chains(file_system, directory.get_path()), time_us).front().get_path();
+    const std::vector<BackupChain> chains = list_chains(file_system, directory.get_path());
+    return chains[select_restore_point(chains, time_us).chain_index].files.front().get_path();
   }
 
   TemporaryDirectory directory;
@@ -109,8 +112,7 @@ TEST_F(BackupFileTest, PruningIgnoresAnEndTimeInTheFuture) {
 TEST_F(BackupFileTest, PruningBeforeANewFullFileKeepsTheNewestIntactOne) {
   write_directory();
   std::fstream(get_path(6)).seekp(20) << "damage";
-  prune_backups(file_system, directory.get_path(), to_time_us(20), 1h,
-                {.verifies_full_file = true});
+  prune_backups(file_system, directory.get_path(), to_time_us(20), 1h);
   EXPECT_THAT(storage::list_numbered_files(file_system, directory.get_path(), backup_extension),
               testing::ElementsAre(4, 5, 6, 7));
 }

@@ -12,11 +12,17 @@ constexpr int busy_timeout_ms = 30'000;
 
 void check_result(sqlite3* database, int result) {
   if (result == SQLITE_OK) return;
-  throw std::runtime_error(
-      fmt::format("{}: {}", sqlite3_db_filename(database, "main"), sqlite3_errmsg(database)));
+  throw DatabaseError(
+      fmt::format("{}: {}", sqlite3_db_filename(database, "main"), sqlite3_errmsg(database)),
+      result);
 }
 
 }  // namespace
+
+bool DatabaseError::is_resource_error() const {
+  return result_code_ == SQLITE_FULL || result_code_ == SQLITE_IOERR ||
+         result_code_ == SQLITE_NOMEM || result_code_ == SQLITE_CANTOPEN;
+}
 
 Statement::Statement(sqlite3_stmt* handle) : handle_(handle, sqlite3_finalize) {}
 
@@ -87,7 +93,7 @@ Database::Database(const std::filesystem::path& file, Access access)
                                      flags | SQLITE_OPEN_NOMUTEX, nullptr);
   handle_.reset(handle);
   if (result != SQLITE_OK) {
-    throw std::runtime_error(fmt::format("{}: {}", file.string(), sqlite3_errstr(result)));
+    throw DatabaseError(fmt::format("{}: {}", file.string(), sqlite3_errstr(result)), result);
   }
   sqlite3_busy_timeout(handle, busy_timeout_ms);
 }
@@ -135,15 +141,30 @@ bool Database::discard_deleted_bytes() {
   return query_integer("PRAGMA wal_checkpoint(TRUNCATE)") == 0;
 }
 
-void Database::copy_to(const std::filesystem::path& file) {
+void Database::copy_to(const std::filesystem::path& file,
+                       const std::function<void()>& report_progress) {
+  constexpr int step_page_count = 256;
   Database copy(file, Access::create);
   copy.execute("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF");
   sqlite3* destination = copy.handle_.get();
-  sqlite3_backup* backup = sqlite3_backup_init(destination, "main", handle_.get(), "main");
-  if (backup == nullptr) check_result(destination, SQLITE_ERROR);
-  const int result = sqlite3_backup_step(backup, -1);
-  check_result(destination, sqlite3_backup_finish(backup));
+  std::unique_ptr<sqlite3_backup, int (*)(sqlite3_backup*)> backup(
+      sqlite3_backup_init(destination, "main", handle_.get(), "main"), sqlite3_backup_finish);
+  if (!backup) check_result(destination, SQLITE_ERROR);
+  int result = SQLITE_OK;
+  while (result == SQLITE_OK) {
+    result = sqlite3_backup_step(backup.get(), report_progress ? step_page_count : -1);
+    if (report_progress) report_progress();
+  }
+  check_result(destination, sqlite3_backup_finish(backup.release()));
   if (result != SQLITE_DONE) check_result(destination, result);
+}
+
+void Database::check_pages() {
+  if (query_integer("SELECT count(*) FROM pragma_quick_check(1) WHERE quick_check != 'ok'") == 0)
+    return;
+  throw DatabaseError(
+      fmt::format("{} fails PRAGMA quick_check", sqlite3_db_filename(handle_.get(), "main")),
+      SQLITE_CORRUPT);
 }
 
 }  // namespace nimbara::history

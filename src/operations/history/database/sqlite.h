@@ -1,9 +1,11 @@
-// RAII for the SQLite C API. Every failure is a std::runtime_error that names the file.
+// RAII for the SQLite C API. Every failure is a DatabaseError that names the file.
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
+#include <stdexcept>
 #include <string>
 #include <string_view>
 
@@ -13,6 +15,18 @@ struct sqlite3;
 struct sqlite3_stmt;
 
 namespace nimbara::history {
+
+class DatabaseError : public std::runtime_error {
+ public:
+  DatabaseError(const std::string& message, int result_code)
+      : std::runtime_error(message), result_code_(result_code) {}
+
+  // Returns whether the disk or the memory has failed, so that the file's contents may be valid.
+  [[nodiscard]] bool is_resource_error() const;
+
+ private:
+  int result_code_;
+};
 
 struct Blob {
   std::string_view bytes;
@@ -93,8 +107,12 @@ class Database {
   // Rewrites the file and empties the write-ahead log, so that neither has deleted values. Returns
   // false if a reader still uses that log.
   [[nodiscard]] bool discard_deleted_bytes();
-  // Copies the snapshot of the current read transaction to the new database `file`.
-  void copy_to(const std::filesystem::path& file);
+  // Copies the snapshot of the current read transaction to the new database `file`. It does not
+  // parse the pages. `report_progress`, if set, is called after every few of them.
+  void copy_to(const std::filesystem::path& file,
+               const std::function<void()>& report_progress = {});
+  // Reads every page, and throws if one is damaged.
+  void check_pages();
 
  private:
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> handle_;

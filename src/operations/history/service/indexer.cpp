@@ -38,8 +38,8 @@ void add_world_keys(const World& world, std::int64_t time_us, HistoryWriter& wri
   }
 }
 
-// Returns whether the log of `lineage`, which has reached the cursor, lacks the cursor's record.
-// `known` is the lineage of a state that the reader had at or before the cursor.
+}  // namespace
+
 bool is_cursor_replaced(const ShardCursor& cursor, const proto::LogLineage& known,
                         const proto::LogLineage& lineage) {
   const std::uint64_t index = to_number(cursor.log_index);
@@ -59,8 +59,6 @@ bool is_cursor_replaced(const ShardCursor& cursor, const proto::LogLineage& know
   return (lineage.has_last_record() && is_other_record(lineage.last_record())) ||
          std::ranges::any_of(lineage.recoveries(), replaces_cursor);
 }
-
-}  // namespace
 
 Indexer::Indexer(storage::FileSystem& file_system, std::filesystem::path directory,
                  const Retention& retention, CityState& state)

@@ -9,6 +9,11 @@
 
 namespace nimbara::history {
 
+// Returns whether the log of `lineage`, which has reached the cursor, lacks the cursor's record.
+// `known` is the lineage of a state that the reader had at or before the cursor.
+[[nodiscard]] bool is_cursor_replaced(const ShardCursor& cursor, const proto::LogLineage& known,
+                                      const proto::LogLineage& lineage);
+
 // The database has a cursor for each shard, and a checkpoint file has that shard's state at an
 // index no higher. After a restart the entries between the two are applied without being written
 // again, so a crash at any point leaves neither a gap nor a repeat.
