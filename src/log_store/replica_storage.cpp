@@ -28,13 +28,16 @@ raft::Entry decode_stored_entry(const storage::Frame& frame) {
 
 }  // namespace
 
-void format_replica(const storage::DataDirectory& directory, const storage::Identity& identity,
-                    const raft::Membership& membership, const raft::Write& first_write) {
+std::unique_ptr<storage::LogWriter> format_replica(const storage::DataDirectory& directory,
+                                                   const storage::Identity& identity,
+                                                   const raft::Membership& membership,
+                                                   const raft::Write& first_write) {
   store_checkpoint(directory, {.membership = membership}, "");
-  const auto writer = directory.create_log(identity.replica_id);
+  auto writer = directory.create_log(identity.replica_id);
   add_write(first_write, *writer);
   writer->sync(LogIndex{});
   directory.write_identity(identity);
+  return writer;
 }
 
 void add_write(const raft::Write& write, storage::LogWriter& writer) {

@@ -14,8 +14,11 @@ template <typename RandomSource>
 }
 
 // Formats a directory that has no replica files. The checkpoint at index 0 holds `membership`.
-void format_replica(const storage::DataDirectory& directory, const storage::Identity& identity,
-                    const raft::Membership& membership, const raft::Write& first_write);
+// Returns the writer of its log.
+std::unique_ptr<storage::LogWriter> format_replica(const storage::DataDirectory& directory,
+                                                   const storage::Identity& identity,
+                                                   const raft::Membership& membership,
+                                                   const raft::Write& first_write);
 
 // Adds the term, the log reset of a snapshot and the entries of `write` to the next sync. The
 // snapshot's checkpoint must be durable already.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 
 #include "storage/files.h"
@@ -54,11 +55,13 @@ void move_diverged_files(FileSystem& file_system, const Path& data_directory,
       list_numbered_files(file_system, data_directory, checkpoint_extension);
   if (own_segments.empty() || own_checkpoints.empty()) return;
   const auto segments = list_numbered_files(file_system, replica_archive, segment_extension);
-  const auto first_diverged = std::ranges::find_if(segments, [&](std::uint64_t number) {
+  const auto is_diverged = [&](std::uint64_t number) {
     return number >= own_segments.front() &&
            !is_same_segment(file_system, data_directory, replica_archive, number);
-  });
-  if (first_diverged == segments.end()) return;
+  };
+  // Every segment after a diverged one is diverged too.
+  if (segments.empty() || !is_diverged(segments.back())) return;
+  const auto first_diverged = std::ranges::partition_point(segments, std::not_fn(is_diverged));
 
   const Path branch = create_branch(file_system, replica_archive);
   const auto get_path = [&](std::uint64_t number, std::string_view extension) {

@@ -214,6 +214,14 @@ void DataDirectory::trim_segments(std::uint64_t replica_id, LogIndex checkpoint_
     headers.push_back(read_segment_header(*file_system_.open_file(path, OpenMode::read), path));
     if (headers.size() > 1) sealed_byte_count += headers.back().previous_byte_count;
   }
+  std::vector<std::uint64_t> archived_numbers;
+  if (!options_.archive_directory.empty()) {
+    access_archive([&] {
+      archived_numbers = list_numbered_files(
+          file_system_, get_history_directories(replica_id).back(), segment_extension);
+    });
+  }
+  bool is_retained_for_reader = false;
   for (std::size_t index = 1; index < headers.size(); ++index) {
     const SegmentHeader& successor = headers[index];
     // The checkpoint's own entry stays, because recovery compares its term.
@@ -221,9 +229,9 @@ void DataDirectory::trim_segments(std::uint64_t replica_id, LogIndex checkpoint_
         successor.last_index >= checkpoint_index) {
       break;
     }
-    if (reader_index && successor.last_index >= *reader_index) {
-      if (sealed_byte_count <= options_.reader_log_byte_count) break;
-      if (options_.archive_directory.empty()) {
+    if (!is_retained_for_reader && reader_index && successor.last_index >= *reader_index) {
+      is_retained_for_reader = sealed_byte_count <= options_.reader_log_byte_count;
+      if (!is_retained_for_reader && options_.archive_directory.empty()) {
         spdlog::error(
             "trimming the entries up to {}, although a log reader needs those after {}: the log "
             "exceeds --reader-log-size, {} bytes",
@@ -231,9 +239,11 @@ void DataDirectory::trim_segments(std::uint64_t replica_id, LogIndex checkpoint_
             options_.reader_log_byte_count);
       }
     }
+    // A stopped reader must not delay the archive.
     const std::uint64_t number = successor.number - 1;
-    archive_file(replica_id, make_path(number, segment_extension), successor.previous_byte_count);
-    recycle_segment(number);
+    if (!std::ranges::binary_search(archived_numbers, number))
+      archive_file(replica_id, make_path(number, segment_extension), successor.previous_byte_count);
+    if (!is_retained_for_reader) recycle_segment(number);
     sealed_byte_count -= successor.previous_byte_count;
   }
 }

@@ -60,8 +60,8 @@ RecoveredReplica open_replica(Environment& environment, const storage::DataDirec
   const std::uint64_t replica_id =
       draw_identifier([&] { return environment.draw_random_number(); });
   spdlog::info("joining as the new replica {:016x} at {}", replica_id, options.address);
-  format_replica(directory, {.replica_id = replica_id}, {}, {});
-  return recover_replica(directory);
+  const storage::Identity identity{.replica_id = replica_id};
+  return {.identity = identity, .writer = format_replica(directory, identity, {}, {})};
 }
 
 }  // namespace nimbara

@@ -318,21 +318,19 @@ RestoreResult restore_point(storage::FileSystem& file_system,
                             const RestoreOptions& options, const Deployment& deployment,
                             const std::function<void()>& report_losses) {
   for (std::set<storage::Path> unusable_paths;;) {
-    const std::optional<std::size_t> history_index =
-        find_history_chain(chains, point.chain_index, unusable_paths);
-    bool has_started = false;
+    std::optional<std::size_t> history_index;
     try {
       RestoreResult result;
       create_cluster_directory(
           options.directory, deployment, [&](const ClusterDirectory& directory) {
             report_losses();
-            has_started = true;
+            history_index = find_history_chain(chains, point.chain_index, unusable_paths);
             result = write_cluster_data(file_system, chains, point, history_index, options,
                                         directory, deployment);
           });
       return result;
     } catch (const std::exception& error) {
-      if (!has_started || !history_index || !may_be_history_error(error)) throw;
+      if (!history_index || !may_be_history_error(error)) throw;
       const storage::Path& path = chains[*history_index].files.front().get_path();
       spdlog::warn("the restore fails with the history of {}: {}; trying without that copy",
                    path.string(), error.what());

@@ -21,7 +21,8 @@ class ListedTimesTest : public RestoreTest, public testing::WithParamInterface<i
     for (const int shard : {0, 1}) {
       const auto id = static_cast<ShardId>(shard);
       state_.get_shard(id).log_id = first_log_id + shard;
-      indexer_.consume_state(id, {LogIndex{saved_indexes[shard]}, serialize_state(shard), true});
+      indexer_.consume_state(
+          id, {LogIndex{saved_indexes[shard]}, RestoreTest::serialize_state(shard), true});
     }
     indexer_.commit();
     order.emplace(history::get_database_file(get_path("history")), first_log_id);
@@ -32,6 +33,18 @@ class ListedTimesTest : public RestoreTest, public testing::WithParamInterface<i
     };
   }
 
+  // A later full file has the effect of the saved records.
+  [[nodiscard]] std::string serialize_state(int shard) const override {
+    proto::ShardState state = initial_state;
+    state.mutable_definition()->set_shard(shard);
+    history::CityState::Shard replica{Authority(state)};
+    for (const proto::Record& record : records_[shard]) {
+      if (to_number(replica.get_index()) == saved_indexes[shard]) break;
+      replica.authority.apply(get_successor(replica.get_index()), record);
+    }
+    return replica.serialize();
+  }
+
   bool draw_event(int percentage) { return std::cmp_less(random_() % 100, percentage); }
 
   // Adds a payment to each shard, a quarter of a second after the previous one.
@@ -39,7 +52,7 @@ class ListedTimesTest : public RestoreTest, public testing::WithParamInterface<i
     for (const int shard : {0, 1}) {
       clocks_s[shard] += 0.25;
       const proto::Record record = add_payment(shard, clocks_s[shard]);
-      record_times_us_[shard].push_back(record.wall_time_us());
+      records_[shard].push_back(record);
       unindexed_records_.emplace_back(static_cast<ShardId>(shard), record);
     }
     if (!is_console_running) return;
@@ -51,7 +64,7 @@ class ListedTimesTest : public RestoreTest, public testing::WithParamInterface<i
   // Writes chains, of which most are adjacent. Prunes after each full file.
   void write_chains(int step_percentage, int restart_percentage, Duration retention) {
     write_first_file();
-    for (int count = 0; count < 14; ++count) {  // The payer has cash for 29 payments.
+    for (int count = 0; count < 14; ++count) {
       if (draw_event(25)) is_console_running = !is_console_running;
       for (int payment = 0; payment < 2; ++payment) {
         if (draw_event(step_percentage)) step_clocks();
@@ -61,7 +74,7 @@ class ListedTimesTest : public RestoreTest, public testing::WithParamInterface<i
       if (!draw_event(40)) continue;
       if (draw_event(restart_percentage)) add_payments();
       write_file(/*is_full=*/true);
-      prune_backups(file_system, get_path("backups"), record_times_us_[0].back(), retention);
+      prune_backups(file_system, get_path("backups"), records_[0].back().wall_time_us(), retention);
     }
   }
   void write_first_file() {
@@ -104,10 +117,10 @@ class ListedTimesTest : public RestoreTest, public testing::WithParamInterface<i
   // Each shard must end with a record up to `time_us` that no other such record follows directly.
   void expect_cut_at(std::int64_t time_us) {
     for (int shard = 0; const std::uint64_t count : count_restored_records()) {
-      const std::vector<std::int64_t>& times_us = record_times_us_[shard++];
-      EXPECT_LE(times_us.at(count - 1), time_us);
-      if (times_us.at(count - 1) != time_us) {
-        EXPECT_GT(times_us.at(count), time_us);
+      const std::vector<proto::Record>& records = records_[shard++];
+      EXPECT_LE(records.at(count - 1).wall_time_us(), time_us);
+      if (records.at(count - 1).wall_time_us() != time_us) {
+        EXPECT_GT(records.at(count).wall_time_us(), time_us);
       }
     }
   }
@@ -149,7 +162,7 @@ class ListedTimesTest : public RestoreTest, public testing::WithParamInterface<i
   history::CityState state_;
   history::Indexer indexer_{file_system, get_path("history"), {}, state_};
   std::vector<std::pair<ShardId, proto::Record>> unindexed_records_;
-  std::array<std::vector<std::int64_t>, 2> record_times_us_;
+  std::array<std::vector<proto::Record>, 2> records_;
 };
 
 TEST_P(ListedTimesTest, AreRestorableAfterDamageClockStepsPruningAndConsoleOutages) {
@@ -177,7 +190,7 @@ TEST_P(ListedTimesTest, HaveTheWholeHistoryAfterPruningAndConsoleOutages) {
   ASSERT_FALSE(times.empty());
   for (const auto& [time_us, is_in_interval] : times) {
     SCOPED_TRACE(history::format_time(time_us));
-    restore_backup(history::format_time(time_us));
+    SCOPED_TRACE(restore_backup(history::format_time(time_us)));
     expect_complete_history();
   }
 }

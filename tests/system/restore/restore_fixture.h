@@ -37,7 +37,7 @@ class RestoreTest : public AuthorityTest {
   [[nodiscard]] static std::string format_time(std::int64_t time_s) {
     return history::format_time(start_time_us + time_s * 1'000'000);
   }
-  [[nodiscard]] std::string serialize_state(int shard) const {
+  [[nodiscard]] virtual std::string serialize_state(int shard) const {
     proto::ShardState state = initial_state;
     state.mutable_definition()->set_shard(shard);
     state.set_index(saved_indexes[shard]);

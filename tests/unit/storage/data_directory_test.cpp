@@ -106,6 +106,19 @@ TEST(DataDirectoryTest, OlderCopyReplacesNoArchivedFile) {
     EXPECT_THAT(files, testing::Contains(testing::Pair(testing::_, bytes))) << path;
 }
 
+TEST(DataDirectoryTest, ArchivesTheSegmentsThatAReaderRetains) {
+  TestDisk disk;
+  disk.append_entries(1, 100);
+  disk.store_checkpoint(make_position(99));
+  disk.store_checkpoint(make_position(100));
+
+  disk.directory.trim(test_replica_id, LogIndex{1});
+
+  EXPECT_EQ(disk.list_files(segment_extension).front(), 1U);
+  const Path archive = disk.directory.get_history_directories(test_replica_id).back();
+  EXPECT_GT(list_numbered_files(disk.file_system, archive, segment_extension).size(), 10U);
+}
+
 TEST(DataDirectoryTest, TrimmingKeepsRetainedSize) {
   TestDisk disk;
   disk.append_entries(1, 12);
