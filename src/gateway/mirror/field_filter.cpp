@@ -14,11 +14,10 @@ bool remove_server_fields(const game::Content& content, const Object& object,
     if (offer.has_offered_item())
       has_changed |= game::remove_hidden_fields(content, *offer.mutable_offered_item());
   }
-  if (state.fields().empty()) return has_changed;
-  const proto::TypeDefinition* type = content.find_type(object);
+  const proto::TypeDefinition* type = state.fields().empty() ? nullptr : content.find_type(object);
+  if (type == nullptr) return has_changed;
   const auto is_hidden = [&](const proto::Field& field) {
-    return type == nullptr ||
-           std::ranges::count(type->fields(), field.name(), &proto::FieldDefinition::name) == 0;
+    return std::ranges::count(type->fields(), field.name(), &proto::FieldDefinition::name) == 0;
   };
   auto& fields = *state.mutable_fields();
   const int field_count = fields.size();
