@@ -7,11 +7,14 @@ teleport to its cell got `ok`, and had no effect.
 value looks like no change, so the lender's newer position stayed. `set_route` had the same fault, as the tester had
 suspected.
 
-**Fix.** A transaction records its teleports and routes. If one ends with the lent value, it depends on the lent poses,
-and runs again with a stopped loan, whose lent state is the present one. A marker in the loan was rejected: it changes a
-stored format, and the stopped loan exists already.
+**Fix.** A transaction records its teleports and routes. A teleport to the lent location raises a count in the borrowed
+copy, which the restore compares too. If a script has read the pose, the destination may derive from it, so the
+transaction runs again with a stopped loan, whose lent state is the present one. So does one that assigns the lent route.
+
+**Failed attempt.** The stopped loan for every such teleport needed no new field. But a backlog of teleports between four
+venues then took 71 ms each instead of under 40, and three tests of backlogs failed.
 
 **Tests.** `borrowed_teleport_is_lost.js` and `borrowed_route_is_lost.js` in `tests/system/reproductions/fixed/districts/`.
 The second one passed without the fix while one player sent both actions, probably because the loan returned between them.
 
-**Cost.** Such a transaction needs a second loan.
+**Cost.** A script that only turns a borrowed object, or repeats its route, needs a second loan.

@@ -56,12 +56,16 @@ Object get_lent_root(const proto::Loan& loan, ObjectId id) {
 
 // The restore finds the borrower's changes by comparing with `lent`. It would miss an assignment of
 // the lent location or route, although the lender may have changed that value meanwhile.
-bool has_assigned_lent_motion(const Transaction& transaction, const Object& lent,
-                              const Object& borrowed) {
-  return (transaction.has_teleported(lent.id) && is_same_location(borrowed.pose, lent.pose)) ||
-         (transaction.has_assigned_route(lent.id) &&
-          google::protobuf::util::MessageDifferencer::Equals(
-              get_server_state(*borrowed.data).route(), get_server_state(*lent.data).route()));
+bool has_assigned_lent_location(const Transaction& transaction, const Object& lent,
+                                const Object& borrowed) {
+  return transaction.has_teleported(lent.id) && is_same_location(borrowed.pose, lent.pose);
+}
+
+bool has_assigned_lent_route(const Transaction& transaction, const Object& lent,
+                             const Object& borrowed) {
+  return transaction.has_assigned_route(lent.id) &&
+         google::protobuf::util::MessageDifferencer::Equals(
+             get_server_state(*borrowed.data).route(), get_server_state(*lent.data).route());
 }
 
 // Up to the walking speed, momentum has no step count, and only replaces the move.
@@ -76,9 +80,12 @@ bool has_started_momentum(const Object& lent, const Object& borrowed) {
 // A root that the borrower has only turned keeps the position that it has reached meanwhile.
 void repeat_motion(Transaction& transaction, const Object& lent, const Object& borrowed,
                    bool was_stopped) {
-  if (borrowed.pose != lent.pose) {
+  const bool is_teleported = !is_same_location(borrowed.pose, lent.pose) ||
+                             get_server_state(*borrowed.data).loan_teleport_count() !=
+                                 get_server_state(*lent.data).loan_teleport_count();
+  if (is_teleported || borrowed.pose != lent.pose) {
     const Pose current_pose = transaction.get_object(lent.id).pose;
-    Pose pose = is_same_location(borrowed.pose, lent.pose) ? current_pose : borrowed.pose;
+    Pose pose = is_teleported ? borrowed.pose : current_pose;
     pose.heading = borrowed.pose.heading;
     pose.velocity = current_pose.velocity;
     // The restored route reflects the teleport, and may be a navmesh path from the new position.
@@ -128,12 +135,25 @@ bool depends_on_lent_poses(const Transaction& transaction, const proto::Loan& lo
     const Object* root = transaction.get_store().find(id);
     if (root == nullptr) continue;
     const Object lent = get_lent_root(loan, id);
-    if (has_assigned_lent_motion(transaction, lent, *root)) return true;
+    if (has_assigned_lent_route(transaction, lent, *root)) return true;
+    if (has_assigned_lent_location(transaction, lent, *root)) is_teleported = true;
     if (linked_ids.contains(id)) is_linked = true;
     if (is_same_location(root->pose, lent.pose)) keeps_lent_location = true;
     if (!is_same_location(root->pose, from_proto(copy.pose()))) is_teleported = true;
   }
   return (is_linked && keeps_lent_location) || (is_pose_read && is_teleported);
+}
+
+void count_teleports_to_lent_locations(Transaction& transaction, const proto::Loan& loan) {
+  for (const proto::Object& copy : loan.roots()) {
+    const ObjectId id{copy.id()};
+    const Object* root = transaction.get_store().find(id);
+    if (root == nullptr || !has_assigned_lent_location(transaction, get_lent_root(loan, id), *root))
+      continue;
+    proto::ServerState state = get_server_state(*root->data);
+    state.set_loan_teleport_count(state.loan_teleport_count() + 1);
+    transaction.set_state(id, state);
+  }
 }
 
 void defer_links(Transaction& transaction, const std::function<MessageId(ObjectId)>& find_loan) {

@@ -15,9 +15,11 @@ void stop_for_loan(Transaction& transaction);
 
 // Returns whether the transaction is correct only if the lent group has not moved: it has linked a
 // root that keeps its position, has teleported the group after a script has read its pose, or has
-// assigned the lent location or route.
+// assigned the lent route.
 // `loan` is in its state before the transaction.
 [[nodiscard]] bool depends_on_lent_poses(const Transaction& transaction, const proto::Loan& loan);
+// Makes the restore repeat each teleport whose destination is the lent location.
+void count_teleports_to_lent_locations(Transaction& transaction, const proto::Loan& loan);
 
 // Call it last in a transaction with loans. Replaces each new link between two loans, or between a
 // loan and a root that is not borrowed, with a pending one. `find_loan` returns 0 for the latter.

@@ -217,6 +217,10 @@ game::Transaction PartitionWriter::begin_transaction(ObjectId actor, const char*
 void PartitionWriter::add_derived_changes(game::Transaction& transaction) {
   if (const script::Runtime* runtime = context_.scripts.get_runtime())
     runtime->queue_incapacitations(transaction);
+  for (const std::uint64_t id : open_loan_ids_) {
+    game::count_teleports_to_lent_locations(transaction,
+                                            loans_.get_entries().at(MessageId{id}).message->loan());
+  }
   if (context_.content.has_recent_transfers()) {
     game::record_recent_transfers(
         transaction, to_microseconds(context_.environment.get_wall_time().time_since_epoch()));
