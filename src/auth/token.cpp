@@ -12,8 +12,6 @@
 namespace nimbara {
 namespace {
 
-constexpr std::size_t max_account_byte_count =
-    max_unique_key_byte_count - account_key_prefix.size();
 constexpr double max_expiry_s = 9e9;  // WallTime overflows at 9.2e9.
 // Many libraries set 'nbf' to the present time of the issuer's clock.
 constexpr Duration max_issuer_clock_lead = 10s;

@@ -45,7 +45,10 @@ TEST_P(CharactersTest, WorldWithoutLimitsSavesNoSlotAndHasOneCharacterPerUser) {
 TEST_P(CharactersTest, ListsCreatedCharactersUpToTheLimit) {
   UserCity& city = start_city();
   EXPECT_THAT(city.send_request("ada", "list {}").characters.characters(), IsEmpty());
-  EXPECT_THAT(city.send_request("ada", "create { name: ' ' }").end_detail, HasSubstr("printable"));
+  for (const std::string name : {" ", "\u00A0", "\u3000", "\u200B", "\uFEFF", "\u3164"}) {
+    EXPECT_THAT(city.send_request("ada", "create { name: '" + name + "' }").end_detail,
+                HasSubstr("printable"));
+  }
 
   std::vector<const UserClient*> clients(5);
   for (const UserClient*& client : clients)

@@ -217,7 +217,7 @@ TEST(LoginQueueTest, NewCapWithFreeSlotsDelaysALoginOnlyBriefly) {
 }
 
 // The leader drops delayed requests only after a gateway's silence of over 1 s.
-TEST(LoginQueueTest, KnownDefectAbandonedLoginRegistersAfterAShortStall) {
+TEST(LoginQueueTest, AbandonedLoginRegistersNothingAfterAShortStall) {
   UserCity city(1, {""});
   city.log_in({"bob"});
   const auto is_registered = [&] {
@@ -234,7 +234,7 @@ TEST(LoginQueueTest, KnownDefectAbandonedLoginRegistersAfterAShortStall) {
   city.cluster.get_network().heal();
   city.cluster.run_for(1s);
 
-  EXPECT_TRUE(is_registered()) << "the defect is fixed; update README.md";
+  EXPECT_FALSE(is_registered());
 }
 
 TEST(LoginQueueTest, ClientRenewsATokenThatHasExpiredInTheQueue) {

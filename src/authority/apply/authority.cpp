@@ -12,6 +12,7 @@
 #include "authority/apply/reconciliation_applier.h"
 #include "authority/apply/recovery_applier.h"
 #include "authority/apply/row_applier.h"
+#include "authority/apply/user_applier.h"
 #include "authority/apply/world_installer.h"
 #include "authority/state/log_lineage.h"
 #include "core/limits.h"
@@ -137,6 +138,8 @@ void Authority::dispatch(const proto::Record& record, ApplyResult& result) {
       return KeyRegistrar(state_, result).claim_key(record.claim_key());
     case proto::Record::kChangePlayerSlots:
       return change_player_slots(record.change_player_slots(), state_.metadata.player_slots);
+    case proto::Record::kChangeUser:
+      return UserApplier(state_, result).change_user(record.change_user());
     case proto::Record::kDecideKeyClaims:
       return KeyRegistrar(state_, result).decide_claims(record.decide_key_claims());
     case proto::Record::kChangeDefinition:

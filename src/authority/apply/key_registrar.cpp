@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "authority/apply/outbox_writer.h"
+#include "authority/apply/user_applier.h"
 #include "authority/editor/initial_world.h"
 #include "core/limits.h"
 #include "protocol/codec/accounts.h"
@@ -12,9 +13,9 @@
 namespace nimbara {
 
 void KeyRegistrar::claim_key(const proto::ClaimKey& claim) {
-  if (claim.key().empty() || claim.key().size() > max_unique_key_byte_count) {
+  if (claim.key().empty() || claim.key().size() > get_max_key_byte_count(claim.key())) {
     throw_rejection(proto::VERDICT_LIMIT_EXCEEDED, "a key has {} bytes; expected 1 to {}",
-                    claim.key().size(), max_unique_key_byte_count);
+                    claim.key().size(), get_max_key_byte_count(claim.key()));
   }
   if (metadata_.transfers.is_fenced) {
     throw_rejection(proto::VERDICT_KEY_TAKEN,
@@ -145,6 +146,7 @@ void KeyRegistrar::release_key(ObjectId id) {
   if (resident != nullptr && !resident->data->unique_key().empty()) return;
   keys_.erase_key(id);
   metadata_.transfers.remote_keys.erase(id);
+  metadata_.users.remove_character(id);
 }
 
 // The directory keeps the key of an object that leaves; the other shards forget it.
@@ -168,6 +170,10 @@ Object& KeyRegistrar::register_character(const proto::ClaimKey& claim) {
   data->mutable_controller_state()->append(claim.controller_state());
   check_section_sizes(registered.id, *data);
   registered.data = std::move(data);
+  if (claim.has_user_change()) {
+    metadata_.users.put_row(
+        UserApplier(state_, result_).check_row(claim.user_change(), registered.id));
+  }
   ++metadata_.last_counter;
   Object& character = store_.put(std::move(registered));
   state_.indexes.update_keys(nullptr, &character);

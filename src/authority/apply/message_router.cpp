@@ -5,6 +5,7 @@
 
 #include "authority/apply/key_registrar.h"
 #include "authority/apply/outbox_writer.h"
+#include "authority/apply/user_applier.h"
 #include "authority/editor/message_operations.h"
 #include "protocol/codec/districts.h"
 #include "protocol/codec/rules.h"
@@ -140,6 +141,8 @@ void MessageRouter::route_message(MessageId id, std::optional<ShardId> target_sh
         message->is_returned() && !is_loan_awaited(store_, *message)) {
       return remove_message(*message);
     }
+    result_.deliverable_messages.push_back(id);
+  } else if (awaits_user_directory(metadata_, *message)) {
     result_.deliverable_messages.push_back(id);
   } else if (const auto shard = find_next_shard(state_, *message)) {
     proto::ForwardedMessage forwarded;

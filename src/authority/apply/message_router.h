@@ -18,11 +18,11 @@ class MessageRouter : RecordApplier {
   void forward_messages_of_departures();
   // Announces, forwards or returns a message of the store. `target_shard` replaces the next hop.
   void route_message(MessageId id, std::optional<ShardId> target_shard = std::nullopt);
+  // For a message that this record has sent, returned or redirected.
+  void route_new_message(MessageId id);
   void recover_messages(const proto::RecoverMessages& recovery);
 
  private:
-  // For a message that this record has sent or returned.
-  void route_new_message(MessageId id);
   void remove_message(const proto::Message& message);
   void open_recovery_account(const proto::ObjectData& data);
 };

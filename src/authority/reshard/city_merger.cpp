@@ -158,6 +158,7 @@ class CityMerger {
     proto::ShardState stored;
     store_transfer_state(transfers, stored);
     proto::ShardState& own = city_.own_fields.front();
+    directory_.metadata.users.save_rows(own);
     own.mutable_remote_keys()->Swap(stored.mutable_remote_keys());
     own.mutable_open_key_claims()->Swap(stored.mutable_open_key_claims());
     own.mutable_contested_key_claims()->Swap(stored.mutable_contested_key_claims());

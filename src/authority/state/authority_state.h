@@ -11,6 +11,7 @@
 #include "authority/state/key_index.h"
 #include "authority/state/row_table.h"
 #include "authority/state/transfer_state.h"
+#include "authority/state/user_table.h"
 #include "index/index_set.h"
 #include "objects/object_store.h"
 #include "protocol/codec/step_history.h"
@@ -44,6 +45,7 @@ struct ShardMetadata {
   TransferState transfers;
   WorldFieldMap world_fields;
   SharedIdMap<std::uint64_t> player_slots;  // The ticket of each; see proto::PlayerSlot.
+  UserTable users;                          // At shard 0.
   std::vector<ObjectId> recovery_accounts;  // Oldest first; see proto::RecoverMessages.
   StepHistory steps;                        // From rules version 3.
 };

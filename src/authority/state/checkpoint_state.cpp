@@ -118,6 +118,7 @@ proto::ShardState AuthoritySnapshot::to_packed_proto() const {
     slot.set_character(to_number(character));
     slot.set_ticket(*metadata.player_slots.find(character));
   }
+  metadata.users.save_rows(state);
 
   std::vector<const Object*> sorted_objects;
   for (const Object& object : objects) {
@@ -191,6 +192,7 @@ AuthorityState load_authority_state(const proto::ShardState& state) {
   try {
     if (state.has_definition()) check_definition(state.definition());
     metadata.transfers = load_transfer_state(state);
+    metadata.users.load_rows(state);
     check_references(loaded.store);
     load_record_pages(state, loaded.store);
     loaded.store.pack_all_dormant_groups();

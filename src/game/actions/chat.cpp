@@ -21,13 +21,17 @@ bool is_printable(boost::locale::utf::code_point code) {
          (code < 0x7F || code > 0x9F);
 }
 
-// Returns whether `text` has only Unicode separators (general category Z).
-bool is_blank(const std::string& text) {
-  constexpr std::u32string_view separators =
-      U" \u00A0\u1680\u2000\u2001\u2002\u2003\u2004\u2005\u2006\u2007\u2008\u2009\u200A"
-      U"\u2028\u2029\u202F\u205F\u3000";
-  return boost::locale::conv::utf_to_utf<char32_t>(text).find_first_not_of(separators) ==
-         std::u32string::npos;
+// Unicode's separators (general category Z), its default ignorable code points, and the blank
+// Braille pattern.
+bool is_invisible(boost::locale::utf::code_point code) {
+  constexpr std::pair<char32_t, char32_t> ranges[] = {
+      {0x20, 0x20},       {0xA0, 0xA0},      {0xAD, 0xAD},     {0x34F, 0x34F},   {0x61C, 0x61C},
+      {0x115F, 0x1160},   {0x1680, 0x1680},  {0x17B4, 0x17B5}, {0x180B, 0x180F}, {0x2000, 0x200F},
+      {0x2028, 0x202F},   {0x205F, 0x206F},  {0x2800, 0x2800}, {0x3000, 0x3000}, {0x3164, 0x3164},
+      {0xFE00, 0xFE0F},   {0xFEFF, 0xFEFF},  {0xFFA0, 0xFFA0}, {0xFFF0, 0xFFF8}, {0x1BCA0, 0x1BCA3},
+      {0x1D173, 0x1D17A}, {0xE0000, 0xE0FFF}};
+  return std::ranges::any_of(
+      ranges, [&](const auto& range) { return code >= range.first && code <= range.second; });
 }
 
 }  // namespace
@@ -40,6 +44,12 @@ void require_text(const std::string& text, std::size_t max_byte_count) {
     require(is_printable(boost::locale::utf::utf_traits<char>::decode(position, text.end())),
             proto::RESULT_MALFORMED);
   }
+}
+
+void require_visible_text(const std::string& text, std::size_t max_byte_count) {
+  require_text(text, max_byte_count);
+  require(!std::ranges::all_of(boost::locale::conv::utf_to_utf<char32_t>(text), is_invisible),
+          proto::RESULT_MALFORMED);
 }
 
 bool is_channel_member(const Object& character, const std::string& channel) {
@@ -77,8 +87,7 @@ void send_chat(Transaction& transaction, const proto::Action::Chat& chat, Object
   const Object actor = transaction.get_actor();
   const bool is_emote = chat.text().starts_with(emote_prefix);
   const std::string text = chat.text().substr(is_emote ? emote_prefix.size() : 0);
-  require_text(text, max_chat_byte_count);
-  require(!is_blank(text), proto::RESULT_MALFORMED);
+  require_visible_text(text, max_chat_byte_count);
   const bool is_reply = offerer != ObjectId{};
   require(!is_reply || chat.channel().empty(), proto::RESULT_MALFORMED);
   require(!is_reply || has_offer_from(transaction, offerer), proto::RESULT_NO_SUCH_OFFER);

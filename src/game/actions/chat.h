@@ -9,6 +9,8 @@ namespace nimbara::game {
 
 // Requires UTF-8 of 1 to max_byte_count bytes, without control characters and not only spaces.
 void require_text(const std::string& text, std::size_t max_byte_count);
+// For what players type, such as chat and names: it also needs a visible character.
+void require_visible_text(const std::string& text, std::size_t max_byte_count);
 
 [[nodiscard]] bool is_channel_member(const Object& character, const std::string& channel);
 // Works for any channel name, whether or not the world defines it.

@@ -67,6 +67,7 @@ void refuse_login(Transaction& transaction, std::uint64_t nonce, std::uint64_t t
   proto::ControllerState state = get_controller_state(*character.data);
   state.mutable_user()->set_refused_nonce(nonce);
   state.mutable_user()->set_refusal_reason(reason);
+  if (state.user().deletion_nonce() == nonce) state.mutable_user()->clear_deletion_nonce();
   transaction.set_state(character.id, state);
   if (is_logged_out(character) && ticket != 0) transaction.change_login(0, ticket);
 }

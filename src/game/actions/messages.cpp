@@ -16,25 +16,24 @@ void apply_payload(Transaction& transaction, const proto::Message& message,
               (payload.has_health_change() && has_health(get_kind(transaction.get_actor()))) ||
               get_kind(transaction.get_actor()) == proto::KIND_PLAYER_CHARACTER,
           proto::RESULT_WRONG_KIND);
-  if (payload.has_staff() && message.is_returned()) {
+  require(payload.has_staff() || !must_return_goods(transaction.get_actor(), message),
+          proto::RESULT_UNKNOWN_TARGET);
+  if (payload.staff().has_result()) {
+    emit_outcome(transaction, payload.staff(), payload.staff().result());
+  } else if (payload.has_staff() && message.is_returned()) {
     emit_outcome(
         transaction, payload.staff(),
         payload.staff().is_delivery() ? proto::RESULT_REFUSED : proto::RESULT_UNKNOWN_TARGET);
   } else if (payload.has_staff()) {
     execute_command(transaction, payload.staff());
-  } else if (message.is_returned() || payload.has_script()) {
+  } else if (message.is_returned() || payload.has_script() || payload.has_access_subscription()) {
     return;
   } else if (payload.has_health_change()) {
     change_health(transaction, transaction.get_actor_id(), payload.health_change().amount(),
                   ObjectId{message.sender()},
                   require_hit(transaction, payload.health_change(), path));
-  } else if (payload.has_access_subscription()) {
-    accept_access_subscription(transaction, ObjectId{message.sender()});
   } else if (payload.has_access_copy()) {
     apply_access_copy(transaction, payload.access_copy());
-  } else {
-    require(!is_deleted(get_controller_state(*transaction.get_actor().data).user()),
-            proto::RESULT_UNKNOWN_TARGET);
   }
 }
 

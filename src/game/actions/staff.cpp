@@ -11,8 +11,10 @@
 #include "game/items/returned_goods.h"
 #include "game/transaction/events.h"
 #include "game/transaction/objects.h"
+#include "protocol/codec/accounts.h"
 #include "protocol/codec/conversions.h"
 #include "protocol/codec/event_window.h"
+#include "protocol/codec/user_rows.h"
 
 namespace nimbara::game {
 namespace {
@@ -61,11 +63,27 @@ void send_staff_message(Transaction& transaction, ObjectId target, const Staff& 
   transaction.send_message(transaction.get_actor_id(), target, amount, items, payload);
 }
 
+void send_command(Transaction& transaction, const Staff& staff) {
+  send_staff_message(
+      transaction, is_user_command(staff.command()) ? user_directory_id : ObjectId{staff.target()},
+      staff);
+}
+
+// No erasure could find these entries of the history, which name no character.
+void emit_anonymous_action(Transaction& transaction, Staff staff) {
+  staff.mutable_command()->clear_reason();
+  transaction.get_record().clear_arguments();
+  emit_staff_event(transaction, "staff_action", staff, proto::RESULT_OK);
+}
+
 // Checks what does not depend on the target's state.
 void validate_command(const Transaction& transaction, const Command& command, ObjectId target) {
   require(command.type_case() != Command::TYPE_NOT_SET, proto::RESULT_MALFORMED);
   require_text(command.staff_name(), max_name_byte_count);
   require_text(command.reason(), max_chat_byte_count);
+  require(command.account().empty() || (command.allowlist().is_enabled() && target == ObjectId{} &&
+                                        is_valid_account(command.account())),
+          proto::RESULT_MALFORMED);
   if (command.has_announce()) require_text(command.announce().text(), max_chat_byte_count);
   if (command.has_ban()) require(command.ban().expiry_wall_time_us() > 0, proto::RESULT_MALFORMED);
   if (command.has_teleport()) {
@@ -103,21 +121,15 @@ void spectate_character(Transaction& transaction, ObjectId target) {
   transaction.set_state(transaction.get_actor_id(), state);
 }
 
-void change_access(Transaction& transaction, const Command& command) {
+void kick_character(Transaction& transaction, const Command& command) {
   const Object character = transaction.get_actor();
   const proto::InputState& input = character.data->input();
+  require(input.login_nonce() != 0, proto::RESULT_UNKNOWN_TARGET);
   proto::ControllerState state = get_controller_state(*character.data);
-  proto::Access& access = *state.mutable_access();
-  if (command.has_kick()) {
-    require(input.login_nonce() != 0, proto::RESULT_UNKNOWN_TARGET);
-    access.set_kicked_login_epoch(input.login_epoch());
-    access.set_kick_reason(command.reason());
-  } else {
-    apply_access_command(command, access);
-  }
+  state.mutable_access()->set_kicked_login_epoch(input.login_epoch());
+  state.mutable_access()->set_kick_reason(command.reason());
   transaction.set_state(character.id, state);
-  if (!command.has_kick()) publish_access(transaction);
-  if (command.has_kick() || command.has_ban()) fence_login(transaction);
+  log_out(transaction);
 }
 
 void set_frozen(Transaction& transaction, bool is_frozen) {
@@ -154,12 +166,12 @@ void apply_to_character(Transaction& transaction, const Command& command) {
   require(get_kind(character) == proto::KIND_PLAYER_CHARACTER &&
               !get_controller_state(*character.data).access().is_service(),
           proto::RESULT_WRONG_KIND);
+  require(!(command.has_mint() || command.has_restore()) ||
+              !is_deleted(get_controller_state(*character.data).user()),
+          proto::RESULT_UNKNOWN_TARGET);
   switch (command.type_case()) {
     case Command::kKick:
-    case Command::kBan:
-    case Command::kUnban:
-    case Command::kAllowlist:
-      return change_access(transaction, command);
+      return kick_character(transaction, command);
     case Command::kFreeze:
       return set_frozen(transaction, command.freeze().is_enabled());
     case Command::kTeleport:
@@ -171,8 +183,6 @@ void apply_to_character(Transaction& transaction, const Command& command) {
                                     command.set_membership().is_member());
     case Command::kRevive:
       return restore_health(transaction, character.id);
-    case Command::kUndelete:
-      return set_deletion_time(transaction, 0);
     case Command::kRestore:
       return;  // The delivery: consuming the message has moved the goods.
     default:
@@ -182,26 +192,9 @@ void apply_to_character(Transaction& transaction, const Command& command) {
 
 }  // namespace
 
-void apply_access_command(const Command& command, proto::Access& access) {
-  if (command.has_allowlist()) {
-    access.set_is_allowlisted(command.allowlist().is_enabled());
-    access.set_is_removed_from_allowlist(!access.is_allowlisted());
-    access.clear_removal_cut_time_us();
-  } else if (command.has_ban()) {
-    if (command.ban().expiry_wall_time_us() >= access.ban_expiry_wall_time_us()) {
-      access.set_ban_expiry_wall_time_us(command.ban().expiry_wall_time_us());
-      access.set_ban_reason(command.reason());
-    }
-    access.clear_ban_cut_time_us();
-  } else if (command.has_unban()) {
-    access.clear_ban_expiry_wall_time_us();
-    access.clear_ban_reason();
-    access.clear_ban_cut_time_us();
-  }
-}
-
 bool needs_target(const Command& command, ObjectId target) {
-  return !command.has_announce() && !(command.has_spectate() && target == ObjectId{});
+  return !command.has_announce() && command.account().empty() &&
+         !(command.has_spectate() && target == ObjectId{});
 }
 
 void issue_command(Transaction& transaction, const Command& command, ObjectId target,
@@ -216,10 +209,9 @@ void issue_command(Transaction& transaction, const Command& command, ObjectId ta
   staff.set_actor(to_number(transaction.get_actor_id()));
   staff.set_action_sequence(transaction.get_record().action_sequence());
   staff.set_target(to_number(target));
-  emit_staff_event(transaction, "staff_action", staff, proto::RESULT_OK);
-  if (!command.has_announce() && !command.has_spectate()) {
-    return send_staff_message(transaction, target, staff);
-  }
+  command.account().empty() ? emit_staff_event(transaction, "staff_action", staff, proto::RESULT_OK)
+                            : emit_anonymous_action(transaction, staff);
+  if (!command.has_announce() && !command.has_spectate()) return send_command(transaction, staff);
   command.has_announce() ? announce_text(transaction, command)
                          : spectate_character(transaction, target);
   emit_outcome(transaction, staff, proto::RESULT_OK);
@@ -235,18 +227,14 @@ void issue_script_command(Transaction& transaction, Command command, ObjectId ta
                             transaction.get_record().operations_size());
   staff.set_target(to_number(target));
   emit_staff_event(transaction, "staff_action", staff, proto::RESULT_OK);
-  send_staff_message(transaction, target, staff);
+  send_command(transaction, staff);
 }
 
 void execute_command(Transaction& transaction, const Staff& staff) {
   if (staff.command().has_restore() && !staff.is_delivery()) return send_goods(transaction, staff);
   const Command& command = staff.command();
-  const ObjectId first_character{
-      get_controller_state(*transaction.get_actor().data).user().first_character()};
-  if (first_character != ObjectId{} &&
-      (command.has_ban() || command.has_unban() || command.has_allowlist())) {
-    return send_staff_message(transaction, first_character, staff);
-  }
+  // A release up to 0.5.0 has sent it to the character.
+  if (is_user_command(command)) return send_command(transaction, staff);
   command.has_erase() ? erase_personal_data(transaction, command.erase())
                       : apply_to_character(transaction, command);
   emit_outcome(transaction, staff, proto::RESULT_OK);

@@ -1,13 +1,11 @@
 // Staff commands. The action saves a message, and the target's owner executes the command, so a
-// command reaches an offline or distant target exactly once.
+// command reaches an offline or distant target exactly once. Shard 0 executes the commands that
+// concern a user, and passes the message on with its result.
 #pragma once
 
 #include "game/transaction/transaction.h"
 
 namespace nimbara::game {
-
-// Applies a ban, an unban or an allowlist command, and ignores any other.
-void apply_access_command(const proto::StaffCommand& command, proto::Access& access);
 
 [[nodiscard]] bool needs_target(const proto::StaffCommand& command, ObjectId target);
 

@@ -167,7 +167,7 @@ bool GrowthGuard::admit_sending(const Operation::SendMessage& send) const {
   // A script's command counts like its other messages, until its target forwards it.
   const proto::MessagePayload::Staff& staff = payload.staff();
   if (staff.actor() == 0 && staff.has_command()) return staff.target() == send.sender();
-  return payload.has_staff() || payload.has_access_subscription() || payload.has_access_copy();
+  return payload.has_staff();
 }
 
 bool GrowthGuard::admit_consumption(const Operation::ConsumeMessage& consume) {

@@ -2,47 +2,69 @@
 
 #include <fmt/chrono.h>
 
-#include "game/actions/users.h"
+#include "protocol/codec/user_rows.h"
 #include "protocol/content.pb.h"
 
 namespace nimbara::gateway {
+namespace {
+
+std::optional<Denial> find_access_denial(const proto::Access& access, bool is_kind_decided,
+                                         const TokenClaims& claims, bool is_allowlist_required,
+                                         Environment& environment) {
+  const std::optional<UserDenial> denial = find_user_denial(
+      access, is_kind_decided,
+      {.is_service = claims.is_service,
+       .needs_allowlisting = is_allowlist_required && !claims.is_privileged,
+       .wall_time_us = to_microseconds(environment.get_wall_time().time_since_epoch())});
+  if (!denial) return std::nullopt;
+  switch (*denial) {
+    case UserDenial::is_service:
+      return Denial{CloseMessage::REASON_TOKEN_REJECTED,
+                    "the account needs a token with claim 'service'"};
+    case UserDenial::is_player:
+      return Denial{CloseMessage::REASON_TOKEN_REJECTED,
+                    "the token has claim 'service', but the account belongs to a player"};
+    case UserDenial::is_not_allowlisted:
+      return Denial{CloseMessage::REASON_NOT_ALLOWLISTED,
+                    "the account is not on the world's allowlist"};
+    case UserDenial::is_banned:
+      break;
+  }
+  const std::time_t expiry_time = access.ban_expiry_wall_time_us() / 1'000'000;
+  return Denial{
+      CloseMessage::REASON_BANNED,
+      fmt::format("banned until {:%F %T} UTC: {}", fmt::gmtime(expiry_time), access.ban_reason())};
+}
+
+}  // namespace
 
 bool is_allowlist_required(const proto::WorldDefinition& definition) {
   proto::Content content;
   return content.ParseFromString(definition.content()) && content.is_allowlist_required();
 }
 
+std::optional<Denial> find_denial(const proto::UserRow& row, const TokenClaims& claims,
+                                  bool is_allowlist_required, Environment& environment) {
+  return find_access_denial(row.access(), row.is_kind_decided(), claims, is_allowlist_required,
+                            environment);
+}
+
 std::optional<Denial> find_denial(const Object& character, const TokenClaims& claims,
                                   std::uint64_t login_epoch, bool is_allowlist_required,
                                   Environment& environment) {
-  using Close = proto::FromGateway::Close;
   proto::ControllerState state;
   if (!state.ParseFromString(character.data->controller_state())) state.Clear();
   const proto::Access& access = state.access();
-  if (access.is_service() && !claims.is_service) {
-    return Denial{Close::REASON_TOKEN_REJECTED, "the account needs a token with claim 'service'"};
-  }
-  if (claims.is_service && !access.is_service() && character.data->input().login_epoch() != 0) {
-    return Denial{Close::REASON_TOKEN_REJECTED,
-                  "the token has claim 'service', but the account belongs to a player"};
-  }
-  if (access.ban_expiry_wall_time_us() != 0 &&
-      access.ban_expiry_wall_time_us() >
-          to_microseconds(environment.get_wall_time().time_since_epoch())) {
-    const std::time_t expiry_time = access.ban_expiry_wall_time_us() / 1'000'000;
-    return Denial{Close::REASON_BANNED, fmt::format("banned until {:%F %T} UTC: {}",
-                                                    fmt::gmtime(expiry_time), access.ban_reason())};
-  }
-  if (login_epoch != 0 && access.kicked_login_epoch() == login_epoch) {
-    return Denial{Close::REASON_KICKED, access.kick_reason()};
-  }
-  if (login_epoch != 0 && state.user().replaced_login_epoch() == login_epoch)
-    return Denial{Close::REASON_REPLACED, "the user has logged in with another character"};
-  if (is_allowlist_required && !access.is_allowlisted() && !claims.is_privileged &&
-      !game::lacks_access_copy(state.user())) {
-    return Denial{Close::REASON_NOT_ALLOWLISTED, "the account is not on the world's allowlist"};
-  }
-  return std::nullopt;
+  std::optional<Denial> denial =
+      find_access_denial(access, character.data->input().login_epoch() != 0, claims,
+                         is_allowlist_required, environment);
+  if (login_epoch == 0 || (denial && denial->reason != CloseMessage::REASON_NOT_ALLOWLISTED))
+    return denial;
+  if (access.kicked_login_epoch() == login_epoch)
+    return Denial{CloseMessage::REASON_KICKED, access.kick_reason()};
+  if (state.user().replaced_login_epoch() == login_epoch)
+    return Denial{CloseMessage::REASON_REPLACED, "the user has logged in with another character"};
+  return denial;
 }
 
 // After any other reason, clients would repeat the login or blame the account.

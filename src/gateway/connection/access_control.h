@@ -1,4 +1,4 @@
-// Decides from a character's saved state whether a token may control it.
+// Decides from a user's row, or a character's copy of it, whether a token may control it.
 #pragma once
 
 #include <optional>
@@ -6,6 +6,7 @@
 #include "auth/token.h"
 #include "gateway/connection/player_channel.h"
 #include "objects/object.h"
+#include "protocol/user.pb.h"
 
 namespace nimbara::gateway {
 
@@ -17,6 +18,10 @@ struct Denial {
 
 [[nodiscard]] bool is_allowlist_required(const proto::WorldDefinition& definition);
 
+[[nodiscard]] std::optional<Denial> find_denial(const proto::UserRow& row,
+                                                const TokenClaims& claims,
+                                                bool is_allowlist_required,
+                                                Environment& environment);
 // `login_epoch` is that of the session, or 0 before its login.
 [[nodiscard]] std::optional<Denial> find_denial(const Object& character, const TokenClaims& claims,
                                                 std::uint64_t login_epoch,

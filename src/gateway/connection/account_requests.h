@@ -4,23 +4,27 @@
 #include "gateway/connection/gateway_context.h"
 #include "gateway/connection/player_channel.h"
 #include "protocol/codec/districts.h"
+#include "protocol/codec/user_rows.h"
 
 namespace nimbara::gateway {
 
 inline void send_account_request(GatewayContext& context, const PlayerChannel& channel,
                                  proto::AccountRequest request) {
-  request.set_request(2 * to_number(channel.get_connection()) + (request.has_creation() ? 1 : 0));
+  request.set_request(to_number(channel.get_connection()));
   proto::ToReplica message;
   *message.mutable_account_request() = std::move(request);
   context.feeds.links.open_feed(directory_shard).link.send(message);
 }
 
 [[nodiscard]] inline ConnectionId get_requester(const proto::AccountReply& reply) {
-  return ConnectionId{reply.request() / 2};
+  return ConnectionId{reply.request()};
 }
 
-[[nodiscard]] inline bool answers_creation(const proto::AccountReply& reply) {
-  return reply.request() % 2 == 1;
+// Its revision is 0 if shard 0 has saved none.
+[[nodiscard]] inline proto::UserRow read_user_row(const proto::AccountReply& reply) {
+  proto::UserRow row;
+  if (!row.ParseFromString(reply.user())) row.Clear();
+  return row;
 }
 
 // Ascending by number.

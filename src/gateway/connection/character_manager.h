@@ -1,11 +1,11 @@
-// Answers the CharacterRequest of one connection, from the mirror's copies of the user's
-// characters.
+// Answers the CharacterRequest of one connection, from the user's row and the mirror's
+// copies of its characters. Shard 0 decides every change.
 #pragma once
 
 #include "auth/token.h"
 #include "gateway/connection/gateway_context.h"
 #include "gateway/connection/player_channel.h"
-#include "protocol/game.pb.h"
+#include "protocol/user.pb.h"
 
 namespace nimbara::gateway {
 
@@ -26,18 +26,20 @@ class CharacterManager {
  private:
   struct Character {
     ObjectId id{};
+    std::uint32_t number = 0;
     const Object* object = nullptr;  // Null while the mirror lacks its private state.
-    proto::UserState user;
   };
 
+  // Without the deleted ones.
   [[nodiscard]] std::vector<Character> read_characters() const;
-  [[nodiscard]] bool check_access(std::span<const Character> characters);
-  void advance_creation(std::span<const Character> characters, Instant now);
-  void advance_deletion(std::span<const Character> characters, Instant now);
-  // Returns an empty string if the user may have another character.
-  [[nodiscard]] std::string find_creation_error(std::span<const Character> characters) const;
+  [[nodiscard]] bool check_access();
+  // Returns whether the row shows the effect of the request.
+  [[nodiscard]] bool is_applied() const;
+  [[nodiscard]] ObjectId find_created_character() const;
+  void send_change(Instant now);
+  void send_request(proto::AccountRequest request);
   [[nodiscard]] bool try_send_request(Instant now);
-  void send_list(std::span<const Character> characters, ObjectId created_character = {});
+  void send_list(std::span<const Character> characters);
   void refuse_request(const std::string& reason) {
     channel_.close_connection(CloseMessage::REASON_REFUSED, reason);
   }
@@ -46,7 +48,9 @@ class CharacterManager {
   PlayerChannel& channel_;
   TokenClaims claims_;
   proto::CharacterRequest request_;
-  std::vector<ObjectId> ids_;             // By number.
+  std::vector<ObjectId> ids_;  // By number.
+  proto::UserRow row_;
+  std::uint64_t known_index_ = 0;
   std::optional<Instant> read_deadline_;  // Absent until shard 0 has answered.
   TopicSet topics_{context_.feeds.world.get_mirror()};
   Instant request_time_ = Instant::min();

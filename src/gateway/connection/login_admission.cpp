@@ -18,6 +18,8 @@ LoginAdmission::LoginAdmission(const GatewayContext& context, const TokenClaims&
     : state_(hello.has_session() || claims.is_service ? State::lookup : State::requesting),
       account_(claims.account),
       priority_(claims.priority),
+      is_privileged_(claims.is_privileged),
+      is_resumption_(hello.has_session()),
       requested_character_{hello.has_session() ? hello.session().character()
                            : claims.is_service ? 0
                                                : hello.character()} {
@@ -51,6 +53,9 @@ void LoginAdmission::send_request_if_due(GatewayContext& context, const PlayerCh
                                      : context.feeds.links.get_timing().input_resend_interval);
   proto::AccountRequest request;
   request.set_account(account_);
+  request.set_is_privileged(is_privileged_);
+  request.set_known_index(known_index_);
+  if (is_resumption_) request.mutable_listing();
   if (state_ != State::lookup) {
     proto::AccountRequest::Admission& admission = *request.mutable_admission();
     admission.set_character(
@@ -68,8 +73,16 @@ void LoginAdmission::send_request_if_due(GatewayContext& context, const PlayerCh
 
 void LoginAdmission::handle_reply(const proto::AccountReply& reply, PlayerChannel& channel,
                                   Instant now) {
-  characters_ = list_characters(reply);
-  if (character_ == ObjectId{}) choose_character(channel);
+  const proto::UserRow row = read_user_row(reply);
+  if (state_ != State::admitted && (state_ != State::lookup || character_ == ObjectId{})) {
+    characters_ = list_characters(reply);
+    choose_character(row, channel);
+  }
+  if (const auto* character = find_row_character(row, character_);
+      character != nullptr && row.version() > user_copy_.version()) {
+    user_copy_ = make_user_copy(row, *character);
+  }
+  if (channel.is_closed()) return;
   if (state_ == State::lookup || state_ == State::admitted) return;
   state_ = reply.has_queued() ? State::queued : State::requesting;
   if (reply.has_queued()) {
@@ -85,30 +98,53 @@ void LoginAdmission::handle_reply(const proto::AccountReply& reply, PlayerChanne
   }
 }
 
-void LoginAdmission::choose_character(PlayerChannel& channel) {
-  if (std::ranges::count(characters_, requested_character_) > 0) {
-    character_ = requested_character_;
-  } else if (requested_character_ == ObjectId{} || state_ == State::lookup) {
-    character_ = characters_.front();
-    if (characters_.size() > 1) expire_request();
-  } else {
-    channel.close_connection(
+void LoginAdmission::repeat_registration(const proto::AccountReply& reply) {
+  known_index_ = reply.index();
+  expire_request();
+}
+
+void LoginAdmission::choose_character(const proto::UserRow& row, PlayerChannel& channel) {
+  const bool is_listed = std::ranges::count(characters_, requested_character_) > 0;
+  if (state_ == State::lookup)
+    return switch_character(is_listed ? requested_character_ : characters_.front());
+  if (requested_character_ != ObjectId{} && !is_listed) {
+    return channel.close_connection(
         CloseMessage::REASON_REFUSED,
         fmt::format("the user has no character {}", to_number(requested_character_)));
   }
+  const ObjectId preferred_character = is_listed ? requested_character_ : characters_.back();
+  std::erase_if(characters_, [&](ObjectId id) {
+    const auto* character = find_row_character(row, id);
+    return (is_listed && id != requested_character_) ||
+           (character != nullptr && is_deleted(*character)) ||
+           std::ranges::count(skipped_characters_, id) > 0;
+  });
+  if (characters_.empty()) {
+    return channel.close_connection(
+        CloseMessage::REASON_REFUSED,
+        fmt::format("character {} is deleted", to_number(preferred_character)));
+  }
+  if (std::ranges::count(characters_, character_) == 0) switch_character(characters_.front());
 }
 
-void LoginAdmission::skip_deleted_character(PlayerChannel& channel) {
-  const auto current = std::ranges::find(characters_, character_);
-  if (requested_character_ != ObjectId{} || characters_.end() - current <= 1) {
-    return channel.close_connection(CloseMessage::REASON_REFUSED,
-                                    fmt::format("character {} is deleted", to_number(character_)));
-  }
-  character_ = *std::next(current);
+void LoginAdmission::switch_character(ObjectId character) {
+  if (std::exchange(character_, character) != ObjectId{}) expire_request();
   if (state_ != State::lookup) state_ = State::requesting;
+  user_copy_.Clear();
   spent_ticket_.reset();
   has_access_ = false;
-  expire_request();
+}
+
+// The character is deleted since the last reply, or is being erased.
+void LoginAdmission::skip_deleted_character(PlayerChannel& channel) {
+  skipped_characters_.push_back(character_);
+  if (state_ != State::lookup) return choose_character({}, channel);
+  channel.close_connection(CloseMessage::REASON_REFUSED,
+                           fmt::format("character {} is deleted", to_number(character_)));
+}
+
+const proto::UserCopy* LoginAdmission::find_newer_copy(const Object& character) const {
+  return game::is_newer_copy(character, user_copy_) ? &user_copy_ : nullptr;
 }
 
 bool LoginAdmission::check_ticket(const Object& character, const proto::PlayerLimits& limits) {

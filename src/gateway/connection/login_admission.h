@@ -7,6 +7,7 @@
 #include "auth/token.h"
 #include "gateway/connection/gateway_context.h"
 #include "gateway/connection/player_channel.h"
+#include "protocol/user.pb.h"
 
 namespace nimbara::gateway {
 
@@ -20,14 +21,18 @@ class LoginAdmission {
   [[nodiscard]] ObjectId get_character() const { return character_; }
   [[nodiscard]] bool is_queued() const { return state_ == State::queued; }
   [[nodiscard]] std::optional<std::uint64_t> get_ticket() const { return ticket_; }
+  // Returns the copy of the user's row that the character must save before its login, or null.
+  [[nodiscard]] const proto::UserCopy* find_newer_copy(const Object& character) const;
   // Requires is_queued.
   [[nodiscard]] proto::QueueStatus make_queue_status(const GatewayContext& context) const;
 
   void send_request_if_due(GatewayContext& context, const PlayerChannel& channel, Instant now);
   void expire_request() { request_time_ = Instant::min(); }
-  // These two close the channel if the login has no character.
+  // Both close the channel if the login has no character. `reply` lists at least one.
   void handle_reply(const proto::AccountReply& reply, PlayerChannel& channel, Instant now);
   void skip_deleted_character(PlayerChannel& channel);
+  // For a reply with must_repeat.
+  void repeat_registration(const proto::AccountReply& reply);
   // Call it once the token may control `character`. Returns whether the login may be sent.
   [[nodiscard]] bool check_ticket(const Object& character, const proto::PlayerLimits& limits);
 
@@ -39,14 +44,20 @@ class LoginAdmission {
     admitted,
   };
 
-  void choose_character(PlayerChannel& channel);
+  void choose_character(const proto::UserRow& row, PlayerChannel& channel);
+  void switch_character(ObjectId character);
 
   State state_ = State::lookup;
   std::string account_;
   std::int32_t priority_ = 0;
-  ObjectId requested_character_{};  // By the client.
-  std::vector<ObjectId> characters_;
+  bool is_privileged_ = false;
+  bool is_resumption_ = false;
+  std::uint64_t known_index_ = 0;
+  ObjectId requested_character_{};    // By the client.
+  std::vector<ObjectId> characters_;  // Those that the login may get.
+  std::vector<ObjectId> skipped_characters_;
   ObjectId character_{};
+  proto::UserCopy user_copy_;
   Instant request_time_ = Instant::min();
   std::optional<std::uint64_t> ticket_;
   std::optional<std::uint64_t> spent_ticket_;

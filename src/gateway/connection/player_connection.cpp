@@ -5,6 +5,7 @@
 #include "core/check.h"
 #include "core/limits.h"
 #include "gateway/connection/access_control.h"
+#include "gateway/connection/account_requests.h"
 #include "gateway/connection/session_proof.h"
 #include "protocol/codec/accounts.h"
 
@@ -163,10 +164,19 @@ void PlayerConnection::check_waiting(Instant now) {
 void PlayerConnection::handle_account_reply(const proto::AccountReply& reply, Instant now) {
   if (channel_.is_closed() || !client_.claims || client_.claims->account != reply.account()) return;
   if (characters_) return characters_->handle_reply(reply, now);
+  if (reply.must_repeat()) return client_.admission.repeat_registration(reply);
+  const bool is_login = !client_.proof && !(session_ && session_->get_proof());
   if (reply.character() == 0) {
-    if (session_) session_->refuse_login();
-    if (is_waiting()) refuse_for_capacity(channel_);
+    if (is_login) return refuse_for_capacity(channel_);
+    if (client_.proof)
+      channel_.close_connection(CloseMessage::REASON_EXPIRED, "the user is erased");
     return;
+  }
+  const proto::UserRow row = read_user_row(reply);
+  if (const auto denial = find_denial(
+          row, *client_.claims, context_.definition.is_allowlist_required(), context_.environment);
+      denial && is_login && row.revision() != 0) {
+    return channel_.close_connection(denial->reason, denial->detail);
   }
   const bool was_queued = client_.admission.is_queued();
   client_.admission.handle_reply(reply, channel_, now);
@@ -369,6 +379,8 @@ void PlayerConnection::stop_session(Instant now) {
 const ShardFeed& PlayerConnection::select_reported_feed(Instant now) {
   ShardLinks& links = context_.feeds.links;
   if (session_ && context_.definition.is_installed()) return links.open_feed(session_->get_shard());
+  // A queued login and a CharacterRequest wait only for shard 0.
+  if (is_waiting() && context_.definition.is_installed()) return links.open_feed(directory_shard);
   if (client_.pinged_shard && links.has_shard(*client_.pinged_shard))
     return links.open_feed(*client_.pinged_shard);
   return std::ranges::max_element(links.get_feeds(), {},

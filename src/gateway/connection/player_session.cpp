@@ -111,7 +111,7 @@ bool PlayerSession::is_waiting_for_slot() {
   const Object* character =
       admission_.is_queued() && !get_proof() ? lookup_.find_character() : nullptr;
   return character != nullptr && context_.feeds.world.has_controller_sections(*character) &&
-         login_.check_access(*character);
+         (admission_.find_newer_copy(*character) != nullptr || login_.check_access(*character));
 }
 
 void PlayerSession::handle_request(const proto::ToGateway& request, Instant now) {
@@ -212,7 +212,9 @@ void PlayerSession::advance_login(Instant now) {
   const Object* character = lookup_.find_character();
   if (character == nullptr) return;
   const proto::UserState user = game::get_controller_state(*character->data).user();
-  if (game::is_deleted(user)) return admission_.skip_deleted_character(channel_);
+  const proto::UserCopy* newer_copy = admission_.find_newer_copy(*character);
+  if (newer_copy == nullptr && game::is_deleted(user))
+    return admission_.skip_deleted_character(channel_);
   if (!login_.check_refusal(user) || admission_.is_queued() || must_await_directory(now) ||
       try_redirect() || !is_thread_confirmed_)
     return;
@@ -222,6 +224,11 @@ void PlayerSession::advance_login(Instant now) {
     channel_.record_login(character->data->input().login_epoch());
     // An earlier connection has logged in, and the events since then went there.
     if (!login_.has_written_request()) frames_.report_event_gap();
+    return;
+  }
+  if (newer_copy != nullptr) {
+    if (inputs_.try_send_request(now))
+      inputs_.make_input_writer(0).add_input().set_user_copy(newer_copy->SerializeAsString());
     return;
   }
   if (!login_.check_access(*character) ||

@@ -1,5 +1,8 @@
 #include "log/control/message_dispatcher.h"
 
+#include "protocol/codec/accounts.h"
+#include "protocol/codec/districts.h"
+
 namespace nimbara::shard {
 namespace {
 
@@ -74,6 +77,8 @@ void MessageDispatcher::schedule_target(ObjectId target) {
 }
 
 void MessageDispatcher::schedule_target(ObjectId sender, ObjectId target) {
+  // The UserDirectory reads them.
+  if (target == user_directory_id && shard_ == directory_shard) return;
   if (!store_.has_root(target)) return recovery_.queue_target(target);
   const SessionId owner = get_owner(target);
   if (owner == SessionId{}) return waker_.queue_target(sender, target);

@@ -23,7 +23,8 @@ class MessageDispatcher {
 
   MessageDispatcher(const Authority& authority, SessionTable& sessions, DormantWaker& waker,
                     RecordProposer& proposer, TargetLocator& locator)
-      : store_(authority.get_store()),
+      : shard_(ShardId{authority.get_metadata().definition->shard()}),
+        store_(authority.get_store()),
         sessions_(sessions),
         waker_(waker),
         recovery_(authority, proposer, locator) {}
@@ -54,6 +55,7 @@ class MessageDispatcher {
   // Returns 0 unless `id` is a live root.
   [[nodiscard]] SessionId get_owner(ObjectId id) const;
 
+  ShardId shard_;
   const ObjectStore& store_;
   const MessageTable& messages_ = store_.get_message_table();
   SessionTable& sessions_;

@@ -1,8 +1,8 @@
-// Reads a user's characters from the keys of shard 0.
+// The replies that list a user's characters.
 #pragma once
 
 #include "authority/apply/authority.h"
-#include "protocol/codec/accounts.h"
+#include "authority/state/account_lookup.h"
 #include "protocol/peer.pb.h"
 
 namespace nimbara::shard {
@@ -10,26 +10,22 @@ namespace nimbara::shard {
 // Ascending by number, including the deleted ones.
 [[nodiscard]] inline std::vector<ObjectId> list_characters(const Authority& authority,
                                                            std::string_view account) {
-  std::vector<ObjectId> characters;
-  for (std::uint32_t number = 1; number <= max_character_number; ++number) {
-    const ObjectId character = authority.find_key_owner(make_account_key(account, number));
-    if (character == ObjectId{}) break;
-    characters.push_back(character);
-  }
-  return characters;
+  return read_account(authority.get_state(), account).characters;
 }
 
 // Without an admission.
 [[nodiscard]] inline proto::FromReplica make_account_reply(const std::string& account,
                                                            std::uint64_t request,
-                                                           std::span<const ObjectId> characters) {
+                                                           const AccountState& state) {
   proto::FromReplica message;
   proto::AccountReply& reply = *message.mutable_account_reply();
   reply.set_account(account);
   reply.set_request(request);
-  if (characters.empty()) return message;
-  reply.set_character(to_number(characters.front()));
-  for (const ObjectId id : characters.subspan(1)) reply.add_other_characters(to_number(id));
+  if (state.characters.empty()) return message;
+  reply.set_character(to_number(state.characters.front()));
+  for (const ObjectId id : std::span(state.characters).subspan(1))
+    reply.add_other_characters(to_number(id));
+  reply.set_user(state.row.SerializeAsString());
   return message;
 }
 

@@ -1,53 +1,73 @@
 #include "log/directory/account_registry.h"
 
-#include "core/limits.h"
 #include "log/directory/account_characters.h"
+#include "protocol/codec/accounts.h"
 #include "protocol/codec/districts.h"
+#include "protocol/content.pb.h"
 
 namespace nimbara::shard {
 namespace {
 
+using Character = proto::UserRow::Character;
+
 // A healthy gateway has several contacts in this time.
 constexpr Duration max_contact_gap = 1s;
 constexpr Duration backlog_duration = 250ms;
+// A gateway repeats the request of a client that is still there.
+constexpr Duration waiting_request_timeout = 1s;
+
+bool is_service_login(const proto::AccountRequest& request) {
+  return request.type_case() == proto::AccountRequest::TYPE_NOT_SET;
+}
+
+// Only an erasure releases the key of an object that stays.
+bool releases_key(const proto::Record& record) {
+  for (const proto::Transaction& transaction : record.session_record().batch().transactions()) {
+    if (std::ranges::any_of(transaction.operations(), &proto::Operation::has_release_key))
+      return true;
+  }
+  return std::ranges::any_of(record.import_entries().messages(), [](const auto& forwarded) {
+    return forwarded.key_claim().releases_key() && forwarded.key_claim().claim() == 0;
+  });
+}
 
 }  // namespace
 
-// A console registers in a full city too, since staff need it to free capacity.
 void AccountRegistry::handle_request(ConnectionId connection, const proto::AccountRequest& request,
                                      bool is_city_full, Instant now) {
   if (ShardId{authority_.get_metadata().definition->shard()} != directory_shard) {
     return peers_.refuse(connection, "only shard 0 answers an AccountRequest");
   }
-  // Its client may have left long ago, and used its position in the queue or been erased since.
-  // Otherwise the gateway repeats the request.
+  // Its client may have left long ago, and used its position in the queue since. Otherwise the
+  // gateway repeats the request.
   if (!request.has_listing() && may_be_delayed(connection, now)) return;
-  const std::string& account = request.account();
-  const std::vector<ObjectId> characters = list_characters(authority_, account);
-  const std::uint32_t number = request.has_creation() ? request.creation().number() : 1;
-  const std::string key = make_account_key(account, number);
-  if (request.has_listing() || number != characters.size() + 1)
-    return answer_request(connection, request, characters, now);
-  if (number > max_character_number || account.empty() || key.size() > max_unique_key_byte_count ||
-      (is_city_full && !account.starts_with(console_account_prefix))) {
-    return answer_request(connection, request, {}, now);
+  if (const auto entry = waiting_requests_.find(request.account());
+      entry != waiting_requests_.end()) {
+    entry->second.erase({connection, request.request()});
   }
-  Requests& requests = waiting_requests_[key];
-  if (requests.empty()) {
-    proto::Record record;
-    record.mutable_claim_key()->set_key(key);
-    record.mutable_claim_key()->set_public_state(request.creation().public_state());
-    record.mutable_claim_key()->set_controller_state(request.creation().controller_state());
-    proposer_.propose(std::move(record));
-  }
-  requests[{connection, request.request()}] = request;
+  if (answer_request(connection, request, is_city_full, now)) return;
+  waiting_requests_[request.account()][{connection, request.request()}] = {
+      request, now + waiting_request_timeout};
 }
 
-void AccountRegistry::handle_applied(const proto::ClaimKey& claim, Instant now) {
-  const auto entry = waiting_requests_.extract(claim.key());
-  if (!entry) return;
-  for (const auto& [requester, request] : entry.mapped())
-    answer_request(requester.first, request, list_characters(authority_, request.account()), now);
+void AccountRegistry::handle_applied(const proto::Record& record, bool is_city_full, Instant now) {
+  if (releases_key(record)) erasure_index_ = authority_.get_metadata().index;
+  for (const std::string& account : users_.take_changed_accounts()) {
+    const auto entry = waiting_requests_.find(account);
+    if (entry == waiting_requests_.end()) continue;
+    std::erase_if(entry->second, [&](const auto& element) {
+      const auto& [requester, waiting] = element;
+      return now >= waiting.expiry_time ||
+             answer_request(requester.first, waiting.request, is_city_full, now);
+    });
+    if (entry->second.empty()) waiting_requests_.erase(entry);
+  }
+  if (now < sweep_time_) return;
+  sweep_time_ = now + waiting_request_timeout;
+  std::erase_if(waiting_requests_, [&](const auto& entry) {
+    return std::ranges::all_of(
+        entry.second, [&](const auto& element) { return now >= element.second.expiry_time; });
+  });
 }
 
 void AccountRegistry::record_contact(ConnectionId connection, Instant now) {
@@ -62,11 +82,132 @@ bool AccountRegistry::may_be_delayed(ConnectionId connection, Instant now) const
                                       now < entry->second.backlog_end_time);
 }
 
-void AccountRegistry::answer_request(ConnectionId connection, const proto::AccountRequest& request,
-                                     std::span<const ObjectId> characters, Instant now) {
-  if (request.has_admission() && !characters.empty())
-    return slots_.handle_request(connection, request, characters, now);
-  peers_.send(connection, make_account_reply(request.account(), request.request(), characters));
+bool AccountRegistry::answer_request(ConnectionId connection, const proto::AccountRequest& request,
+                                     bool is_city_full, Instant now) {
+  const AccountState state = read_account(authority_.get_state(), request.account());
+  proto::FromReplica message = make_account_reply(request.account(), request.request(), state);
+  proto::AccountReply& reply = *message.mutable_account_reply();
+  reply.set_index(to_number(authority_.get_metadata().index));
+  if (!state.is_row_complete()) users_.request_completion(request.account());
+  const auto prepare_reply = [&] {
+    if (request.has_listing()) return true;
+    if (!state.is_row_complete()) return false;
+    if (request.has_deletion()) return delete_character(request, state.row, reply);
+    if (request.has_creation() || state.characters.empty())
+      return create_character(request, state, is_city_full, reply);
+    return admit_login(connection, request, state, reply, now);
+  };
+  if (!prepare_reply()) return false;
+  peers_.send(connection, message);
+  return true;
+}
+
+// A console registers in a full city too, since staff need it to free capacity.
+bool AccountRegistry::create_character(const proto::AccountRequest& request,
+                                       const AccountState& state, bool is_city_full,
+                                       proto::AccountReply& reply) {
+  const ShardMetadata& metadata = authority_.get_metadata();
+  const std::string& account = request.account();
+  const std::uint64_t creation_id = request.creation().creation_id();
+  proto::UserRow row = state.row;
+  if (!state.characters.empty() &&
+      (is_denied(request, row) ||
+       std::ranges::count(row.characters(), creation_id, &Character::creation_id) > 0)) {
+    return true;
+  }
+  if (users_.is_changing(account)) return false;
+  const std::int64_t now_us = users_.get_wall_time_us();
+  reply.set_refusal(find_creation_error(row, metadata.definition->player_limits(), now_us));
+  if (!reply.refusal().empty()) return true;
+  if (!is_valid_account(account) || metadata.last_counter == max_object_counter ||
+      (is_city_full && !account.starts_with(console_account_prefix))) {
+    reply.set_refusal("the city has no capacity for a new character; try again later");
+    return true;
+  }
+  // The request may have been delayed, so its client must prove that it has outlasted any erasure.
+  if (state.characters.empty() && request.has_known_index() &&
+      LogIndex{request.known_index()} < erasure_index_) {
+    reply.set_must_repeat(true);
+    return true;
+  }
+  row.set_is_kind_decided(true);
+  row.mutable_access()->set_is_service(is_service_login(request));
+  proto::Record record;
+  *record.mutable_claim_key() = add_character(row, account, creation_id, now_us);
+  record.mutable_claim_key()->set_public_state(request.creation().public_state());
+  users_.propose_change(account, std::move(record));
+  return false;
+}
+
+// One deletion at a time is pending, so the count of the remaining characters is exact.
+bool AccountRegistry::delete_character(const proto::AccountRequest& request, proto::UserRow row,
+                                       proto::AccountReply& reply) {
+  const proto::AccountRequest::Deletion& deletion = request.deletion();
+  const ObjectId id{deletion.character()};
+  const Character* character = find_row_character(row, id);
+  if (is_denied(request, row) || (character != nullptr && is_deleted(*character))) return true;
+  const bool is_any_pending = std::ranges::any_of(
+      row.characters(), [](const Character& other) { return other.deletion().is_pending(); });
+  if (character != nullptr && character->deletion().nonce() == deletion.nonce()) {
+    reply.set_refusal(character->deletion().refusal_reason());
+    return !character->deletion().is_pending();
+  }
+  if (is_any_pending || users_.is_changing(request.account())) return false;
+  reply.set_refusal(find_deletion_error(row, id));
+  if (!reply.refusal().empty() || character == nullptr) return true;
+  if (character->saved_version() < row.version()) return false;
+  start_deletion(row, id, deletion.nonce(), deletion.claims(), users_.get_wall_time_us());
+  propose_row(request.account(), row);
+  return false;
+}
+
+bool AccountRegistry::admit_login(ConnectionId connection, const proto::AccountRequest& request,
+                                  const AccountState& state, proto::AccountReply& reply,
+                                  Instant now) {
+  const proto::UserRow& row = state.row;
+  if (is_denied(request, row)) return true;
+  if (!row.is_kind_decided()) {
+    proto::UserRow decided = row;
+    decided.set_is_kind_decided(true);
+    decided.mutable_access()->set_is_service(is_service_login(request));
+    if (!users_.is_changing(request.account())) propose_row(request.account(), decided);
+    return false;
+  }
+  const ObjectId id = request.admission().character() == 0
+                          ? find_default_character(row)
+                          : ObjectId{request.admission().character()};
+  const Character* character = find_row_character(row, id);
+  if (!request.has_admission() || character == nullptr || is_deleted(*character)) return true;
+  // The limit on online characters counts slots.
+  if (std::ranges::any_of(row.characters(), [&](const Character& other) {
+        return other.may_lack_slot() && &other != character;
+      })) {
+    return false;
+  }
+  slots_.handle_request(connection, request, id, state, reply, now);
+  return true;
+}
+
+bool AccountRegistry::is_denied(const proto::AccountRequest& request, const proto::UserRow& row) {
+  const proto::WorldDefinition& definition = *authority_.get_metadata().definition;
+  if (std::exchange(parsed_definition_version_, definition.version()) != definition.version()) {
+    proto::Content content;
+    is_allowlist_required_ =
+        content.ParseFromString(definition.content()) && content.is_allowlist_required();
+  }
+  const bool is_service = is_service_login(request);
+  return find_user_denial(row.access(), row.is_kind_decided(),
+                          {.is_service = is_service,
+                           .needs_allowlisting =
+                               is_allowlist_required_ && !is_service && !request.is_privileged(),
+                           .wall_time_us = users_.get_wall_time_us()})
+      .has_value();
+}
+
+void AccountRegistry::propose_row(const std::string& account, const proto::UserRow& row) {
+  proto::Record record;
+  *record.mutable_change_user() = make_row_change(row);
+  users_.propose_change(account, std::move(record));
 }
 
 }  // namespace nimbara::shard

@@ -1,29 +1,35 @@
-// Finds the characters of an account, and registers new ones.
+// Answers the AccountRequests of gateways from the users' rows: logins, registrations, and the
+// creation and deletion of characters.
 #pragma once
 
 #include <map>
 #include <string>
 
-#include "log/directory/slot_allocator.h"
+#include "log/directory/user_directory.h"
 
 namespace nimbara::shard {
 
 class AccountRegistry {
  public:
-  AccountRegistry(const Authority& authority, PeerTable& peers, RecordProposer& proposer,
+  AccountRegistry(const Authority& authority, PeerTable& peers, UserDirectory& users,
                   SlotAllocator& slots)
-      : authority_(authority), peers_(peers), proposer_(proposer), slots_(slots) {}
+      : authority_(authority), peers_(peers), users_(users), slots_(slots) {}
 
   void handle_request(ConnectionId connection, const proto::AccountRequest& request,
                       bool is_city_full, Instant now);
-  void handle_applied(const proto::ClaimKey& claim, Instant now);
+  // Call it for every record, after UserDirectory::handle_applied.
+  void handle_applied(const proto::Record& record, bool is_city_full, Instant now);
   // Call it for each probe and feed receipt of a gateway.
   void record_contact(ConnectionId connection, Instant now);
   void handle_disconnect(ConnectionId connection) { gateways_.erase(connection); }
 
  private:
+  struct WaitingRequest {
+    proto::AccountRequest request;
+    Instant expiry_time;
+  };
   // By connection and AccountRequest.request.
-  using Requests = std::map<std::pair<ConnectionId, std::uint64_t>, proto::AccountRequest>;
+  using Requests = std::map<std::pair<ConnectionId, std::uint64_t>, WaitingRequest>;
 
   struct Gateway {
     Instant contact_time;
@@ -31,15 +37,32 @@ class AccountRegistry {
   };
 
   [[nodiscard]] bool may_be_delayed(ConnectionId connection, Instant now) const;
-  void answer_request(ConnectionId connection, const proto::AccountRequest& request,
-                      std::span<const ObjectId> characters, Instant now);
+  // These return false if the request must wait for a change of the account.
+  [[nodiscard]] bool answer_request(ConnectionId connection, const proto::AccountRequest& request,
+                                    bool is_city_full, Instant now);
+  [[nodiscard]] bool create_character(const proto::AccountRequest& request,
+                                      const AccountState& state, bool is_city_full,
+                                      proto::AccountReply& reply);
+  [[nodiscard]] bool delete_character(const proto::AccountRequest& request, proto::UserRow row,
+                                      proto::AccountReply& reply);
+  [[nodiscard]] bool admit_login(ConnectionId connection, const proto::AccountRequest& request,
+                                 const AccountState& state, proto::AccountReply& reply,
+                                 Instant now);
+  // The gateway derives the reason from the row.
+  [[nodiscard]] bool is_denied(const proto::AccountRequest& request, const proto::UserRow& row);
+  void propose_row(const std::string& account, const proto::UserRow& row);
 
   const Authority& authority_;
   PeerTable& peers_;
-  RecordProposer& proposer_;
+  UserDirectory& users_;
   SlotAllocator& slots_;
   std::map<ConnectionId, Gateway> gateways_;
-  std::map<std::string, Requests> waiting_requests_;  // By the key of a claim in flight.
+  std::map<std::string, Requests> waiting_requests_;  // By account.
+  Instant sweep_time_;
+  // No user has been erased after this index. It starts at the beginning of the leadership.
+  LogIndex erasure_index_ = authority_.get_metadata().index;
+  std::optional<std::uint64_t> parsed_definition_version_;
+  bool is_allowlist_required_ = false;
 };
 
 }  // namespace nimbara::shard

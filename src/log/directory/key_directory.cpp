@@ -1,7 +1,7 @@
 #include "log/directory/key_directory.h"
 
 #include "authority/state/cut_verification.h"
-#include "core/limits.h"
+#include "protocol/codec/accounts.h"
 #include "protocol/codec/districts.h"
 
 namespace nimbara::shard {
@@ -14,7 +14,7 @@ constexpr std::size_t max_relayed_request_count = 65'536;
 
 void KeyDirectory::handle_request(const Requester& requester, const proto::KeyRequest& request) {
   const RequestKey request_key{request.key(), request.claim()};
-  if (request.key().empty() || request.key().size() > max_unique_key_byte_count) {
+  if (request.key().empty() || request.key().size() > get_max_key_byte_count(request.key())) {
     return send_answer(requester, request_key, ObjectId{});
   }
   if (ShardId{authority_.get_metadata().definition->shard()} != directory_shard) {

@@ -37,18 +37,12 @@ void write_slot(ObjectId character, std::uint64_t ticket, proto::PlayerSlot& slo
 }  // namespace
 
 void SlotAllocator::handle_request(ConnectionId connection, const proto::AccountRequest& request,
-                                   std::span<const ObjectId> characters, Instant now) {
+                                   ObjectId character, const AccountState& account,
+                                   proto::AccountReply& reply, Instant now) {
   follow_definition();
   const proto::AccountRequest::Admission& admission = request.admission();
-  proto::FromReplica message = make_account_reply(request.account(), request.request(), characters);
-  const ObjectId character = admission.character() == 0 && characters.size() == 1
-                                 ? characters.front()
-                                 : ObjectId{admission.character()};
-  if (std::ranges::count(characters, character) == 0) return peers_.send(connection, message);
-  if (characters.size() == 1 && !needs_slots_for_all(get_limits())) {
-    message.mutable_account_reply()->set_needs_no_slot(true);
-    return peers_.send(connection, message);
-  }
+  if (!account.row.requires_tickets() && !needs_slots_for_all(get_limits()))
+    return reply.set_needs_no_slot(true);
   start_loading();
   if (state_ == State::loading) return;
   // Without an admission, the reply lets the gateway subscribe while the slot is being saved.
@@ -58,8 +52,15 @@ void SlotAllocator::handle_request(ConnectionId connection, const proto::Account
                .priority = admission.priority(),
                .arrival = admission.arrival(),
                .spent_ticket = admission.spent_ticket()},
-              admission, characters, *message.mutable_account_reply(), now);
-  peers_.send(connection, message);
+              admission, account.characters, reply, now);
+}
+
+// The slot has the ticket that the character has used, so that of an outdated report permits no
+// login.
+void SlotAllocator::add_online_character(ObjectId character, std::uint64_t ticket, Instant now) {
+  start_loading();
+  if (state_ >= State::collecting && slots_.try_emplace(character, Slot{ticket, now}).second)
+    changed_characters_.insert(character);
 }
 
 void SlotAllocator::admit_login(WaitingLogin login,
@@ -129,8 +130,7 @@ void SlotAllocator::release_spent_slot(ObjectId character, std::uint64_t ticket,
   if (successor) grant_slot(*std::move(successor), now);
 }
 
-// A character is online without a slot if it logged in before an edit set the limits. Its new slot
-// has the ticket that it has used, so the slot of an outdated report permits no login.
+// A character is online without a slot if it logged in before an edit set the limits.
 void SlotAllocator::handle_report(ShardId source, const proto::SlotReport& report, Instant now) {
   follow_definition();
   if (state_ == State::loading) early_reports_.emplace_back(source, report);
@@ -140,11 +140,8 @@ void SlotAllocator::handle_report(ShardId source, const proto::SlotReport& repor
     if (awaited != awaited_list_counts_.end() && --awaited->second == 0)
       awaited_list_counts_.erase(awaited);
   }
-  for (const proto::PlayerSlot& online : report.online_characters()) {
-    const ObjectId character{online.character()};
-    if (slots_.try_emplace(character, Slot{online.ticket(), now}).second)
-      changed_characters_.insert(character);
-  }
+  for (const proto::PlayerSlot& online : report.online_characters())
+    add_online_character(ObjectId{online.character()}, online.ticket(), now);
   for (const proto::PlayerSlot& offline : report.offline_characters())
     release_spent_slot(ObjectId{offline.character()}, offline.ticket(), now);
 }
@@ -156,8 +153,11 @@ void SlotAllocator::handle_applied(const proto::ChangePlayerSlots& change, Insta
     if (entry == slots_.end() || entry->second.ticket != granted.ticket()) continue;
     const std::optional<WaitingLogin> login = std::exchange(entry->second.login, std::nullopt);
     if (!login) continue;
-    proto::FromReplica message = make_account_reply(login->account, login->requester.request,
-                                                    list_characters(authority_, login->account));
+    proto::FromReplica message =
+        make_account_reply(login->account, login->requester.request,
+                           read_account(authority_.get_state(), login->account));
+    // An erasure may have removed the account, which the repeated request then learns.
+    if (message.account_reply().character() == 0) continue;
     *message.mutable_account_reply()->mutable_slot() = granted;
     peers_.send(login->requester.connection, message);
   }

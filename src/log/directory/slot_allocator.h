@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "authority/state/account_lookup.h"
 #include "log/directory/login_queue.h"
 #include "log/peers/peer_table.h"
 #include "log/pipeline/record_proposer.h"
@@ -22,9 +23,12 @@ class SlotAllocator {
   SlotAllocator(const Authority& authority, PeerTable& peers, RecordProposer& proposer)
       : authority_(authority), peers_(peers), proposer_(proposer) {}
 
-  // `request` has an admission, and `characters` is the nonempty list of its account.
+  // `request` has an admission, which the row of `account` permits for `character`.
   void handle_request(ConnectionId connection, const proto::AccountRequest& request,
-                      std::span<const ObjectId> characters, Instant now);
+                      ObjectId character, const AccountState& account, proto::AccountReply& reply,
+                      Instant now);
+  // Gives a slot to a character that has logged in without one. Repeat it until the slot is saved.
+  void add_online_character(ObjectId character, std::uint64_t ticket, Instant now);
   void handle_report(ShardId source, const proto::SlotReport& report, Instant now);
   void handle_applied(const proto::ChangePlayerSlots& change, Instant now);
   // Returns what every shard must be asked now.

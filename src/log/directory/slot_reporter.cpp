@@ -2,6 +2,7 @@
 
 #include "protocol/codec/districts.h"
 #include "protocol/codec/player_limits.h"
+#include "protocol/codec/user_rows.h"
 
 namespace nimbara::shard {
 namespace {
@@ -12,6 +13,13 @@ constexpr Duration pass_interval = 2s;
 void write_character(const Object& character, proto::PlayerSlot& slot) {
   slot.set_character(to_number(character.id));
   slot.set_ticket(character.data->input().ticket());
+}
+
+bool may_have_slot(const Object& character) {
+  proto::ControllerState state;
+  return character.data->input().ticket() != 0 ||
+         (state.ParseFromString(character.data->controller_state()) &&
+          requires_ticket(state.user()));
 }
 
 }  // namespace
@@ -45,7 +53,7 @@ void SlotReporter::handle_applied(const proto::Record& record) {
       const Object* character =
           authority_.get_store().find(ObjectId{operation.change_login().character()});
       if (character != nullptr && !is_online_player(*character) &&
-          (reports_all || character->data->input().ticket() != 0)) {
+          (reports_all || may_have_slot(*character))) {
         write_character(*character, *report_.add_offline_characters());
       }
     }

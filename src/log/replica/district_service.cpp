@@ -23,6 +23,8 @@ DistrictService::DistrictService(Environment& environment, const Authority& auth
       pool_(environment, authority, peers, links_, sessions, coordinator),
       slots_(authority, peers, proposer),
       slot_reporter_(authority, links_, router, slots_),
+      users_(environment, authority, proposer, slots_),
+      character_reporter_(authority, links_, router, users_),
       relay_(authority, events, links_),
       world_fields_(authority, peers, sessions, links_, proposer),
       imports_(authority, peers, links_, proposer),
@@ -100,6 +102,7 @@ void DistrictService::subscribe_components(RecordSubscribers& subscribers) {
   subscribers.subscribe(accounting, claims_, {Record::kDecideKeyClaims});
   subscribers.subscribe(accounting, queries_);
   subscribers.subscribe(accounting, slot_reporter_, {Record::kSessionRecord});
+  subscribers.subscribe(accounting, users_);
   subscribers.subscribe(accounting, filler_, {Record::kFillIndexes});
   subscribers.subscribe(before_grants, world_fields_);
   subscribers.subscribe(after_grants, imports_, {Record::kImportEntries});
@@ -110,14 +113,15 @@ void DistrictService::subscribe_components(RecordSubscribers& subscribers) {
                             slots_.handle_applied(record.change_player_slots(),
                                                   environment_.get_time());
                           });
+  subscribers.subscribe(after_grants, character_reporter_);
   subscribers.subscribe(after_grants, targets_);
 }
 
 Instant DistrictService::poll(Instant now) {
   searcher_.erase_abandoned_searches(now);
   const Instant local_deadline =
-      std::min({slot_reporter_.poll(now), slots_.poll(now), claims_.poll(now), filler_.poll(now),
-                migrations_.poll(now), queries_.poll(now)});
+      std::min({character_reporter_.poll(now), slot_reporter_.poll(now), slots_.poll(now),
+                claims_.poll(now), filler_.poll(now), migrations_.poll(now), queries_.poll(now)});
   if (get_shard_count(*authority_.get_metadata().definition) == 1) return local_deadline;
   relay_.poll();
   const Instant deadline =
@@ -141,6 +145,12 @@ void DistrictService::handle_shard_request(ConnectionId connection, proto::Shard
   } else if (request.has_slot_report()) {
     slots_.handle_report(ShardId{request.source_shard()}, request.slot_report(),
                          environment_.get_time());
+  } else if (proto::CharacterQuery query;
+             request.has_character_query() && query.ParseFromString(request.character_query())) {
+    character_reporter_.handle_query(query);
+  } else if (proto::CharacterReport report;
+             request.has_character_report() && report.ParseFromString(request.character_report())) {
+    users_.handle_report(report);
   } else if (request.has_target_query()) {
     targets_.handle_query(std::move(*request.mutable_target_query()));
   } else if (request.has_target_resolution()) {

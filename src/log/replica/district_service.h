@@ -1,6 +1,7 @@
 // The part of a leader's work that may involve another shard.
 #pragma once
 
+#include "log/directory/character_reporter.h"
 #include "log/directory/key_claim_decider.h"
 #include "log/directory/key_directory.h"
 #include "log/directory/pool_agent.h"
@@ -46,6 +47,7 @@ class DistrictService {
   [[nodiscard]] ShardLinks& get_links() { return links_; }
   [[nodiscard]] const OutboxSender& get_outbox() const { return outbox_; }
   [[nodiscard]] RestrictionRelay& get_restriction_relay() { return restrictions_; }
+  [[nodiscard]] UserDirectory& get_users() { return users_; }
   [[nodiscard]] SlotAllocator& get_slots() { return slots_; }
   [[nodiscard]] const SlotAllocator& get_slots() const { return slots_; }
   [[nodiscard]] WorldFieldRelay& get_world_field_relay() { return world_fields_; }
@@ -71,6 +73,8 @@ class DistrictService {
   PoolAgent pool_;
   SlotAllocator slots_;
   SlotReporter slot_reporter_;
+  UserDirectory users_;
+  CharacterReporter character_reporter_;
   EventRelay relay_;
   WorldFieldRelay world_fields_;
   RestrictionRelay restrictions_{authority_, links_};

@@ -44,10 +44,10 @@ void LeaderService::subscribe_components() {
   subscribers_.subscribe(grants, sessions_);
   subscribers_.subscribe(after_grants, administration_);
   subscribers_.subscribe(after_grants, dispatcher_);
-  subscribers_.add_handler(after_grants, {Record::kClaimKey},
-                           [this](const Record& record, const ApplyResult& /*result*/) {
-                             accounts_.handle_applied(record.claim_key(), environment_.get_time());
-                           });
+  subscribers_.add_handler(
+      after_grants, {}, [this](const Record& record, const ApplyResult& /*result*/) {
+        accounts_.handle_applied(record, growth_.is_city_full(), environment_.get_time());
+      });
   subscribers_.add_handler(after_grants, {},
                            [this](const Record& record, const ApplyResult& result) {
                              const Instant now = environment_.get_time();

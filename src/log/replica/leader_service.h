@@ -76,7 +76,7 @@ class LeaderService {
   coordinator::Coordinator coordinator_;
   InputRouter router_;
   DistrictService districts_;
-  AccountRegistry accounts_{authority_, peers_, proposer_, districts_.get_slots()};
+  AccountRegistry accounts_{authority_, peers_, districts_.get_users(), districts_.get_slots()};
   MessageDispatcher dispatcher_{authority_, sessions_, waker_, proposer_, districts_.get_locator()};
   GrowthMonitor growth_;
   GatewayLagMonitor lag_monitor_;

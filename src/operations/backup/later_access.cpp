@@ -4,8 +4,10 @@
 
 #include <ranges>
 
+#include "authority/state/account_lookup.h"
 #include "operations/backup/chain_replay.h"
 #include "operations/history/database/time_text.h"
+#include "protocol/codec/accounts.h"
 
 namespace nimbara::backup {
 namespace {
@@ -118,6 +120,13 @@ std::optional<SavedAccess> read_staff_log(ConsoleImporter& importer, const Clust
     if (file->get_manifest().is_full()) break;  // It has every earlier operation.
   }
   return saved;
+}
+
+// The console's commands to a user name its oldest character.
+ObjectId find_command_target(const Authority& directory, const std::string& user_key) {
+  const std::vector<ObjectId> characters =
+      read_account(directory.get_state(), user_key.substr(account_key_prefix.size())).characters;
+  return characters.empty() ? ObjectId{} : characters.front();
 }
 
 // Returns expiry_us, unless the staff log shows that this ban precedes the cut: the restored state
@@ -233,7 +242,8 @@ AccessRestrictions find_later_restrictions(ConsoleImporter importer,
     const auto read_table = [&](const history::CityState& state) {
       const Authority& directory = state.get_shards().front().authority;
       for (const auto& [key, access] : restored) {
-        if (saved.allowlist_removals.contains(directory.find_key_owner(key))) {
+        if (const ObjectId target = find_command_target(directory, key);
+            target != ObjectId{} && saved.allowlist_removals.contains(target)) {
           earlier->table[key].set_is_allowlisted(true);
         }
       }
@@ -242,7 +252,7 @@ AccessRestrictions find_later_restrictions(ConsoleImporter importer,
         access.set_ban_expiry_wall_time_us(
             precedes_cut(access.ban_cut_time_us())
                 ? 0
-                : find_later_ban_expiry(importer, saved, directory.find_key_owner(key),
+                : find_later_ban_expiry(importer, saved, find_command_target(directory, key),
                                         access.ban_expiry_wall_time_us()));
         if (access.is_removed_from_allowlist() && !precedes_cut(access.removal_cut_time_us())) {
           earlier->table[key].set_is_allowlisted(true);

@@ -1,8 +1,10 @@
 #include "operations/backup/later_restrictions.h"
 
-#include "game/actions/staff.h"
+#include "authority/state/account_lookup.h"
+#include "game/transaction/objects.h"
 #include "objects/dormant_group.h"
 #include "protocol/codec/accounts.h"
+#include "protocol/codec/user_rows.h"
 
 namespace nimbara::backup {
 namespace {
@@ -72,19 +74,25 @@ std::string get_user_key(const Authority& directory, ObjectId character) {
   return keys.has_key(character) ? get_user_key(keys.get_key(character)) : "";
 }
 
-// By user, in the order in which they were issued.
-using PendingCommands = std::map<std::string, std::map<history::CommandId, proto::StaffCommand>>;
+using UserEditor = std::function<bool(const std::string& user_key, proto::Access&)>;
 
-PendingCommands list_pending_commands(const history::CityState& state) {
-  PendingCommands commands;
-  state.visit_messages([&](const proto::Message& message) {
-    proto::MessagePayload payload;
-    if (!payload.ParseFromString(message.payload()) || !payload.has_staff()) return;
-    const proto::MessagePayload::Staff& staff = payload.staff();
-    commands[get_user_key(state.get_shards().front().authority, ObjectId{message.target()})]
-            [{ObjectId{staff.actor()}, staff.action_sequence()}] = staff.command();
+// Visits the Access of every row and of every copy.
+void edit_users(const Authority& directory, proto::ShardState& state, const UserEditor& edit) {
+  edit_user_rows(state, [&](proto::UserRow& row) {
+    return edit(get_user_key(directory, ObjectId{row.characters(0).id()}), *row.mutable_access());
   });
-  return commands;
+  edit_characters(state, [&](const proto::Object& character, proto::Access& access) {
+    return edit(get_user_key(character.data().unique_key()), access);
+  });
+}
+
+// Returns an empty string unless `staff` has yet to change the Access of that user.
+std::string find_affected_user(const Authority& directory,
+                               const proto::MessagePayload::Staff& staff) {
+  const proto::StaffCommand& command = staff.command();
+  if (staff.has_result() || !is_user_command(command) || command.has_undelete()) return {};
+  return command.account().empty() ? get_user_key(directory, ObjectId{staff.target()})
+                                   : make_account_key(command.account());
 }
 
 void replace_restrictions(const AccessRestriction& restriction, proto::Access& access) {
@@ -93,25 +101,62 @@ void replace_restrictions(const AccessRestriction& restriction, proto::Access& a
   restriction.restrict_access(access);
 }
 
-// A command that is pending at the cut would run after the restriction that followed it. Its
-// message stays, so that its operation gets an outcome, but repeats the restriction.
-void replace_pending_command(const AccessRestriction& restriction, proto::Message& message) {
+// A message that is pending at the cut would undo the restriction that followed it. Only the
+// registration of an account, and a copy of a release up to 0.5.0, are not applied by then.
+void replace_pending_grant(const AccessRestrictions& restrictions, const Authority& directory,
+                           proto::Message& message) {
   proto::MessagePayload payload;
   if (!payload.ParseFromString(message.payload())) return;
+  const auto entry = restrictions.find(payload.has_access_copy()
+                                           ? get_user_key(directory, ObjectId{message.target()})
+                                           : find_affected_user(directory, payload.staff()));
+  if (entry == restrictions.end()) return;
   if (payload.has_access_copy()) {
-    replace_restrictions(restriction, *payload.mutable_access_copy()->mutable_access());
-    return message.set_payload(payload.SerializeAsString());
-  }
-  proto::StaffCommand& command = *payload.mutable_staff()->mutable_command();
-  if (command.has_allowlist() && restriction.revokes_allowlisting) {
-    command.mutable_allowlist()->set_is_enabled(false);
-  } else if ((command.has_unban() || command.has_ban()) && restriction.ban_expiry_us != 0) {
-    command.mutable_ban()->set_expiry_wall_time_us(restriction.ban_expiry_us);
-    command.set_reason(restriction.ban_reason);
-  } else {
-    return;
+    replace_restrictions(entry->second, *payload.mutable_access_copy()->mutable_access());
+  } else if (entry->second.revokes_allowlisting) {
+    payload.mutable_staff()->set_result(proto::RESULT_OK);
+    payload.mutable_staff()->mutable_command()->clear_account();
   }
   message.set_payload(payload.SerializeAsString());
+}
+
+void apply_commands(const PendingCommands::mapped_type& commands, proto::Access& access) {
+  for (const auto& [id, command] : commands) apply_access_command(command, access);
+}
+
+PendingCommands list_commands(const history::CityState& state) {
+  PendingCommands commands;
+  state.visit_messages([&](const proto::Message& message) {
+    proto::MessagePayload payload;
+    if (!payload.ParseFromString(message.payload())) return;
+    const proto::MessagePayload::Staff& staff = payload.staff();
+    const std::string key = find_affected_user(state.get_shards().front().authority, staff);
+    if (!key.empty())
+      commands[key][{ObjectId{staff.actor()}, staff.action_sequence()}] = staff.command();
+  });
+  return commands;
+}
+
+// Returns the newest Access of each user. Up to 0.5.0 the first character had it.
+AccessTable read_saved_access(const history::CityState& state) {
+  const Authority& directory = state.get_shards().front().authority;
+  std::map<std::string, std::pair<std::uint64_t, bool>> ranks;
+  AccessTable table;
+  for (const auto& [id, copy] : read_user_copies(state)) {
+    const std::string key = get_user_key(directory, id);
+    if (key.empty()) continue;
+    const UserTable& users = directory.get_metadata().users;
+    const std::optional<proto::UserRow> row = users.find_row(users.find_user(id));
+    const bool is_row_current = row && row->version() >= copy.user().row_version();
+    const std::pair rank =
+        is_row_current ? std::pair(row->version() + 1, true)
+                       : std::pair(copy.user().row_version(), directory.find_key_owner(key) == id);
+    const auto [entry, is_new] = ranks.try_emplace(key, rank);
+    if (!is_new && rank <= entry->second) continue;
+    entry->second = rank;
+    table[key] = is_row_current ? row->access() : copy.access();
+  }
+  return table;
 }
 
 proto::Access get_access(const AccessTable& table, const std::string& key) {
@@ -134,28 +179,73 @@ void AccessRestriction::restrict_access(proto::Access& access) const {
   access.set_ban_reason(ban_reason);
 }
 
-AccessTable read_access_table(const history::CityState& state) {
-  const PendingCommands pending_commands = list_pending_commands(state);
-  AccessTable table;
-  const auto read_access = [&](const proto::Object& character, proto::Access access) {
-    const std::string& key = character.data().unique_key();
-    if (key != get_user_key(key)) return false;
-    if (const auto entry = pending_commands.find(key); entry != pending_commands.end()) {
-      for (const auto& [id, command] : entry->second) game::apply_access_command(command, access);
-    }
-    if (access.ban_expiry_wall_time_us() != 0 || access.is_allowlisted() ||
-        access.is_removed_from_allowlist())
-      table[key] = std::move(access);
+bool edit_user_rows(proto::ShardState& state, const std::function<bool(proto::UserRow&)>& edit) {
+  bool has_changed = false;
+  for (std::string& bytes : std::exchange(*state.mutable_users(), {})) {
+    proto::UserRow row;
+    const bool has_row_changed = row.ParseFromString(bytes) && edit(row);
+    has_changed |= has_row_changed;
+    if (!row.characters().empty())
+      state.add_users(has_row_changed ? row.SerializeAsString() : std::move(bytes));
+  }
+  return has_changed;
+}
+
+std::map<ObjectId, proto::ControllerState> read_user_copies(const history::CityState& state) {
+  std::map<ObjectId, proto::ControllerState> copies;
+  const auto read_copy = [&](const proto::Object& character, const proto::Access& access) {
+    proto::ControllerState& copy = copies[ObjectId{character.id()}];
+    *copy.mutable_access() = access;
+    *copy.mutable_user() = game::get_controller_state(character.data()).user();
     return false;
   };
   // The copies in loans, and in sealed groups that are imported, may be outdated.
   for (const history::CityState::Shard& shard : state.get_shards()) {
     proto::ShardState copy = shard.authority.take_snapshot().to_packed_proto();
-    edit_stored_characters(copy, read_access);
+    edit_stored_characters(copy, read_copy);
   }
   for (const proto::SealedGroup* group : state.list_groups_in_transit()) {
-    for (proto::Object object : group->objects()) edit_character(object, read_access);
+    for (proto::Object object : group->objects()) edit_character(object, read_copy);
   }
+  return copies;
+}
+
+PendingCommands list_pending_commands(const history::CityState& state) {
+  PendingCommands commands = list_commands(state);
+  if (commands.empty()) return commands;
+  const AccessTable saved = read_saved_access(state);
+  std::erase_if(commands, [&](const auto& entry) {
+    return !saved.contains(entry.first) || saved.at(entry.first).is_service();
+  });
+  return commands;
+}
+
+void apply_pending_commands(const PendingCommands& commands, const Authority& directory,
+                            proto::ShardState& state) {
+  edit_messages(state, [&](proto::Message& message) {
+    proto::MessagePayload payload;
+    if (!payload.ParseFromString(message.payload()) ||
+        !commands.contains(find_affected_user(directory, payload.staff()))) {
+      return;
+    }
+    payload.mutable_staff()->set_result(proto::RESULT_OK);
+    message.set_payload(payload.SerializeAsString());
+  });
+  edit_users(directory, state, [&](const std::string& key, proto::Access& access) {
+    const auto entry = commands.find(key);
+    if (entry != commands.end()) apply_commands(entry->second, access);
+    return entry != commands.end();
+  });
+}
+
+AccessTable read_access_table(const history::CityState& state) {
+  AccessTable table = read_saved_access(state);
+  for (const auto& [key, commands] : list_commands(state)) apply_commands(commands, table[key]);
+  std::erase_if(table, [](const auto& entry) {
+    const proto::Access& access = entry.second;
+    return access.is_service() || (access.ban_expiry_wall_time_us() == 0 &&
+                                   !access.is_allowlisted() && !access.is_removed_from_allowlist());
+  });
   return table;
 }
 
@@ -182,16 +272,15 @@ AccessRestrictions find_restrictions(const AccessTable& restored, const AccessTa
 void apply_restrictions(const AccessRestrictions& restrictions, const Authority& directory,
                         std::int64_t cut_time_us, proto::ShardState& state) {
   edit_messages(state, [&](proto::Message& message) {
-    const auto entry = restrictions.find(get_user_key(directory, ObjectId{message.target()}));
-    if (entry != restrictions.end()) replace_pending_command(entry->second, message);
+    replace_pending_grant(restrictions, directory, message);
   });
-  edit_characters(state, [&](const proto::Object& character, proto::Access& access) {
+  edit_users(directory, state, [&](const std::string& key, proto::Access& access) {
     const bool has_new_ban = access.ban_expiry_wall_time_us() != 0 && access.ban_cut_time_us() == 0;
     const bool has_new_removal =
         access.is_removed_from_allowlist() && access.removal_cut_time_us() == 0;
     if (has_new_ban) access.set_ban_cut_time_us(cut_time_us);
     if (has_new_removal) access.set_removal_cut_time_us(cut_time_us);
-    const auto entry = restrictions.find(get_user_key(character.data().unique_key()));
+    const auto entry = restrictions.find(key);
     if (entry == restrictions.end()) return has_new_ban || has_new_removal;
     replace_restrictions(entry->second, access);
     return true;

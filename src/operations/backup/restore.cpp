@@ -5,6 +5,7 @@
 #include <random>
 
 #include "authority/repair/cut_repair.h"
+#include "authority/state/account_lookup.h"
 #include "authority/state/cut_verification.h"
 #include "core/recovery_term.h"
 #include "log_store/bootstrap.h"
@@ -15,6 +16,7 @@
 #include "operations/backup/game_state_repair.h"
 #include "operations/backup/record_times.h"
 #include "operations/backup/replica_reader.h"
+#include "operations/backup/restored_users.h"
 #include "operations/backup/state_erasure.h"
 #include "operations/console/operation_log.h"
 #include "operations/history/database/time_text.h"
@@ -106,7 +108,11 @@ void register_accounts(const AccessRestrictions& restrictions, history::CityStat
                        history::Indexer& indexer) {
   const history::CityState::Shard& directory = state.get_shard({});
   for (const auto& [key, restriction] : restrictions) {
-    if (directory.authority.find_key_owner(key) != ObjectId{}) continue;
+    const std::string account = key.substr(account_key_prefix.size());
+    if (restriction.ban_expiry_us == 0 ||
+        !read_account(directory.authority.get_state(), account).characters.empty()) {
+      continue;
+    }
     proto::Record record;
     record.set_world_time_us(directory.authority.get_metadata().world_time_us);
     record.mutable_claim_key()->set_key(key);
@@ -284,6 +290,8 @@ RestoreResult write_cluster_data(storage::FileSystem& file_system,
     }
     result.members = invalidate_member_tokens(console_directory);
   }
+  indexer.get_writer().apply_erasures(options.read_erasures());
+  reconcile_users(indexer.get_writer().get_erasure_progress().erased_characters, state);
   if (time_us) {
     result.later_restrictions =
         find_later_restrictions(ConsoleImporter(file_system, console_directory), chains, manifest,
@@ -390,6 +398,7 @@ RestoreResult write_repaired_data(storage::FileSystem& file_system, RepairedCut 
     skip_original_ids(state.get_shard(shard));
     shard = get_successor(shard);
   }
+  reconcile_users({}, state);
   result.members = copy_console(file_system, options.source, directory.get_root(), state);
   write_replicas(file_system, options, directory, deployment, {}, state, indexer, result);
   return result;

@@ -3,6 +3,7 @@
 #include "game/actions/erasure.h"
 #include "index/index_set.h"
 #include "objects/dormant_group.h"
+#include "operations/backup/restored_users.h"
 
 namespace nimbara::backup {
 namespace {
@@ -25,6 +26,7 @@ class StateEraser {
         group = pack_group(std::move(objects)).value();
     }
     erase_records();
+    remove_from_rows(characters_, state_);
     for (proto::SealedGroup& group : *state_.mutable_sealed_groups())
       erase_lists({group.mutable_objects()});
     for (proto::Message& message : *state_.mutable_messages()) erase_message(message);

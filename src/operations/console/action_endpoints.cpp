@@ -117,8 +117,13 @@ proto::Action build_unban(Backend& backend, const ApiRequest& request) {
 
 proto::Action build_allowlist(Backend& backend, const ApiRequest& request) {
   const bool is_enabled = request.arguments["enabled"];
-  if (is_enabled) backend.administrator.register_account(request.arguments["account"]);
-  proto::Action action = make_account_command(backend, request);
+  const std::string account = request.arguments["account"];
+  if (!is_valid_account(account))
+    throw std::invalid_argument("account has the reserved character U+001F");
+  const bool is_new = is_enabled && backend.city.list_characters(account).empty();
+  proto::Action action =
+      is_new ? make_command(request, {}) : make_account_command(backend, request);
+  if (is_new) action.mutable_staff()->set_account(account);
   action.mutable_staff()->mutable_allowlist()->set_is_enabled(is_enabled);
   return action;
 }
@@ -246,6 +251,8 @@ proto::Action build_invocation(Backend& backend, const ApiRequest& request) {
   if (arguments.contains("account") && arguments.contains("target")) {
     throw std::invalid_argument("expected either account or target, not both");
   }
+  if (arguments.contains("character") && !arguments.contains("account"))
+    throw std::invalid_argument("character is a number of `account`, which is missing");
   if (arguments.contains("account")) {
     action.set_target(to_number(resolve_character(backend, arguments)));
   } else if (arguments.contains("target")) {

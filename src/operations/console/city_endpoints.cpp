@@ -105,8 +105,9 @@ HttpResponse summarize_objects(Backend& backend, const ApiRequest& request) {
 }
 
 HttpResponse find_object(Backend& backend, const ApiRequest& request) {
-  const history::ObjectState state = backend.city.get_object(request.arguments["object"]);
-  json description = describe_object(state.object);
+  const history::ObjectState state =
+      backend.city.get_object(request.arguments["object"], CharacterChoice::shown);
+  json description = describe_object(backend.city.add_user_state(state.object));
   description["shard"] = to_number(state.shard);
   if (description.contains("account"))
     description["characters"] = list_user_characters(backend, description["account"]);
@@ -135,7 +136,8 @@ void log_spectator(Backend& backend, const ApiRequest& request) {
 }
 
 HttpResponse spectate_object(Backend& backend, const ApiRequest& request) {
-  const history::ObjectState state = backend.city.get_object(request.arguments["object"]);
+  const history::ObjectState state =
+      backend.city.get_object(request.arguments["object"], CharacterChoice::shown);
   const proto::Object& root = state.holders.empty() ? state.object : state.holders.back();
   if (!root.has_pose()) throw std::invalid_argument("the object has no position");
   log_spectator(backend, request);

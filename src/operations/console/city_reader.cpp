@@ -236,19 +236,24 @@ ObjectId CityReader::find_account(const std::string& account,
   return find_key_owner(make_account_key(account, character_number));
 }
 
-ObjectId CityReader::resolve_account(const std::string& account) const {
-  if (const ObjectId id = find_account(account); id != ObjectId{}) return id;
-  require_current_shard({});
-  // The state may have caught up since the first lookup.
-  if (const ObjectId id = find_account(account); id != ObjectId{}) return id;
-  throw ApiError(ErrorStatus::not_found, fmt::format("no account is named \"{}\"", account));
+void CityReader::require_recent_users() const {
+  require_reachable_city();
+  const ShardStatus directory = service_->get_status().shards.at(0);
+  directory.is_reachable ? require_current_shard({})
+                         : require_caught_up(directory, directory.present_index);
 }
 
 // The database has a new key only after its next commit.
-ObjectId CityReader::resolve_object(const std::string& text) const {
+ObjectId CityReader::resolve_object(const std::string& text, CharacterChoice choice) const {
+  const auto find_owner = [&](const std::string& key) {
+    const std::optional<AccountKey> parsed = parse_account_key(key);
+    return parsed && key == make_account_key(parsed->account)
+               ? choose_character(std::string{parsed->account}, choice)
+               : find_key_owner(key);
+  };
   const auto find_id = [&] {
     return service_->get_reader().resolve_object(
-        text, {.find_key_owner = [&](const std::string& key) { return find_key_owner(key); },
+        text, {.find_key_owner = find_owner,
                .has_object = [&](ObjectId id) { return service_->find_object(id).has_value(); }});
   };
   if (const auto id = find_id()) return *id;
@@ -258,19 +263,19 @@ ObjectId CityReader::resolve_object(const std::string& text) const {
                  fmt::format("\"{}\" is not an account, a unique key or an id", text));
 }
 
-history::ObjectState CityReader::get_object(const std::string& text) const {
+history::ObjectState CityReader::get_object(const std::string& text, CharacterChoice choice) const {
   action_barrier_.await_conditions(*service_);
   // The object is read after the check of its shard, which may have caught up just then.
-  if (const auto located = service_->find_object(resolve_object(text))) {
+  if (const auto located = service_->find_object(resolve_object(text, choice))) {
     require_current_shard(located->shard);
-    auto state = service_->find_object(resolve_object(text));
+    auto state = service_->find_object(resolve_object(text, choice));
     if (state && state->shard == located->shard && state->object.data().borrower() == 0) {
       return std::move(*state);
     }
   }
   const std::size_t shard_count = service_->get_status().shards.size();
   for (std::uint32_t shard = 0; shard < shard_count; ++shard) require_current_shard(ShardId{shard});
-  const ObjectId id = resolve_object(text);
+  const ObjectId id = resolve_object(text, choice);
   if (auto state = service_->find_object(id)) return std::move(*state);
   require_current_state();  // A PresentState may lack an object that crosses a border.
   throw ApiError(ErrorStatus::not_found,

@@ -9,6 +9,21 @@
 
 namespace nimbara::console {
 
+struct UserCharacter {
+  ObjectId id{};
+  std::uint32_t number = 0;
+  bool is_deleted = false;
+  bool is_online = false;
+};
+
+// Which character an account's name means.
+enum class CharacterChoice : std::uint8_t {
+  undeleted,
+  online,
+  deleted,
+  shown,  // For a query: an online character, or else the oldest that is not deleted.
+};
+
 // Thread-safe. A method that does not find its object throws ApiError.
 class CityReader {
  public:
@@ -17,10 +32,20 @@ class CityReader {
   // Returns 0 for an account that is not registered.
   [[nodiscard]] ObjectId find_account(const std::string& account,
                                       std::uint32_t character_number = 1) const;
+  // Ascending by number. A district that is down has its last known state.
+  [[nodiscard]] std::vector<UserCharacter> list_characters(const std::string& account) const;
+  // Returns the user's oldest character, which may be deleted, for a command to the whole user.
   [[nodiscard]] ObjectId resolve_account(const std::string& account) const;
+  // Returns 0 for an account that is not registered. Throws std::invalid_argument if several
+  // characters match `choice`.
+  [[nodiscard]] ObjectId choose_character(const std::string& account, CharacterChoice choice) const;
+  // Replaces a character's copy of its user's row, which may be outdated.
+  [[nodiscard]] proto::Object add_user_state(proto::Object object) const;
   // As HistoryReader::resolve_object. The object may have been deleted.
-  [[nodiscard]] ObjectId resolve_object(const std::string& text) const;
-  [[nodiscard]] history::ObjectState get_object(const std::string& text) const;
+  [[nodiscard]] ObjectId resolve_object(const std::string& text,
+                                        CharacterChoice choice = CharacterChoice::undeleted) const;
+  [[nodiscard]] history::ObjectState get_object(
+      const std::string& text, CharacterChoice choice = CharacterChoice::undeleted) const;
   // While the copy of a shard is behind, its objects are outdated, and an absent one may exist.
   void require_current_shard(ShardId shard) const;
   [[nodiscard]] proto::WorldDefinition get_definition() const;
@@ -56,6 +81,8 @@ class CityReader {
   // Both return the shard that may have `id`, if it is in that state and another shard is not.
   [[nodiscard]] std::optional<ShardId> find_unreachable_shard(ObjectId id) const;
   [[nodiscard]] std::optional<ShardId> find_shard_without_node(ObjectId id) const;
+  // While only shard 0 is down, no user changes, so its last known state suffices.
+  void require_recent_users() const;
   [[nodiscard]] ObjectId find_key_owner(const std::string& key) const;
   [[nodiscard]] std::vector<Object> select_objects(
       const std::function<bool(const Object&)>& is_selected) const;

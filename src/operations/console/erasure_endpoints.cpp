@@ -31,7 +31,9 @@ HttpResponse erase_account(Backend& backend, const ApiRequest& request) {
   for (const ObjectId id : characters) {
     const auto state = backend.history.find_object(id);
     const proto::Access access =
-        state ? game::get_controller_state(state->object.data()).access() : proto::Access();
+        state
+            ? game::get_controller_state(backend.city.add_user_state(state->object).data()).access()
+            : proto::Access();
     if (access.is_service()) throw std::invalid_argument("a service account can't be erased");
     if (access.ban_expiry_wall_time_us() > history::to_time_us(WallTime::clock::now()) &&
         !request.arguments["ends_ban"]) {

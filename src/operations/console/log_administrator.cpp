@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "operations/console/api_error.h"
-#include "protocol/codec/accounts.h"
 
 namespace nimbara::console {
 namespace {
@@ -117,23 +116,6 @@ std::optional<proto::DrainNode> LogAdministrator::drain_node(const std::string& 
     has_every_answer = has_every_answer && reply.has_value();
   }
   return has_every_answer ? std::optional(proto::DrainNode()) : std::nullopt;
-}
-
-// A rejection means that a login has registered the account meanwhile.
-void LogAdministrator::register_account(const std::string& account) const {
-  const Instant deadline = Instant::clock::now() + request_timeout;
-  if (city_->find_account(account) == ObjectId{}) {
-    proto::Record record;
-    record.mutable_claim_key()->set_key(make_account_key(account));
-    std::ignore = StatusClient(city_->list_replica_addresses().front(), credentials_, ShardId{})
-                      .propose(record, request_timeout);
-  }
-  while (city_->find_account(account) == ObjectId{}) {
-    if (Instant::clock::now() >= deadline) {
-      throw ApiError(ErrorStatus::unavailable, "the log has not confirmed the new account");
-    }
-    std::this_thread::sleep_for(10ms);
-  }
 }
 
 }  // namespace nimbara::console

@@ -20,8 +20,6 @@ class LogAdministrator {
   // Returns the reply of the leader that has the node, or else an empty one; no value if a leader
   // that may have it did not answer, or if the node did not confirm.
   [[nodiscard]] std::optional<proto::DrainNode> drain_node(const std::string& node_name);
-  // Gives the account a character if it has none. Throws ApiError if that is not confirmed.
-  void register_account(const std::string& account) const;
 
  private:
   // Dials again when the world definition has other addresses.

@@ -10,8 +10,6 @@ namespace nimbara::console {
 [[nodiscard]] nlohmann::json list_user_characters(const Backend& backend,
                                                   const std::string& account);
 
-enum class CharacterChoice : std::uint8_t { undeleted, online, deleted };
-
 // `arguments` has `account`. Without `character`, the user must have only one character, or only
 // one that matches `choice`; otherwise it throws std::invalid_argument.
 [[nodiscard]] ObjectId resolve_character(const Backend& backend, const nlohmann::json& arguments,

@@ -11,6 +11,7 @@
 #include "operations/history/database/sqlite.h"
 #include "operations/history/database/value_json.h"
 #include "protocol/codec/accounts.h"
+#include "protocol/codec/user_rows.h"
 
 namespace nimbara::data_export {
 namespace {
@@ -40,6 +41,13 @@ constexpr auto indexes = R"(
 CREATE INDEX objects_by_root ON objects (root) WHERE holder IS NOT NULL;
 CREATE INDEX objects_by_holder ON objects (holder) WHERE holder IS NOT NULL;
 CREATE INDEX characters_by_account ON characters (account);
+)";
+
+// A character that is in no row yet has the Access of its user's first character.
+constexpr auto user_access_update = R"(
+UPDATE characters SET (is_allowlisted, ban_expiry_us, ban_reason) = (
+  SELECT is_allowlisted, ban_expiry_us, ban_reason FROM characters AS oldest
+  WHERE oldest.account = characters.account ORDER BY number LIMIT 1) WHERE number > 1;
 )";
 
 template <typename Value>
@@ -82,8 +90,9 @@ history::Statement create_field_table(history::Database& database, const std::st
 
 class ObjectWriter {
  public:
-  ObjectWriter(history::Database& database, const game::Content& content)
+  ObjectWriter(history::Database& database, const game::Content& content, const UserTable& users)
       : content_(content),
+        users_(users),
         insert_object_(
             database.prepare("INSERT INTO objects VALUES (?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)")),
         insert_character_(database.prepare("INSERT INTO characters VALUES (?,?,?,?,?,?,?,?,?)")),
@@ -127,7 +136,9 @@ class ObjectWriter {
   void write_character(const Object& character) {
     const AccountKey key =
         parse_account_key(character.data->unique_key()).value_or(AccountKey{{}, 0});
-    const proto::ControllerState state = game::get_controller_state(*character.data);
+    proto::ControllerState state = game::get_controller_state(*character.data);
+    if (const std::optional<proto::UserRow> row = users_.find_row(users_.find_user(character.id)))
+      write_user_copy(make_user_copy(*row, *find_row_character(*row, character.id)), state);
     const proto::Access& access = state.access();
     insert_character_.run(character.id, to_nullable(key.account), to_nullable(key.character_number),
                           character.layers != 0, state.user().deletion_wall_time_us() != 0,
@@ -137,6 +148,7 @@ class ObjectWriter {
   }
 
   const game::Content& content_;
+  const UserTable& users_;
   history::Statement insert_object_;
   history::Statement insert_character_;
   history::Statement insert_link_;
@@ -174,13 +186,13 @@ std::size_t write_database(const CitySnapshot& city, const std::filesystem::path
     insert_message.run(message.id(), to_nullable(message.sender()), to_nullable(message.target()),
                        message.amount(), message.is_returned());
   }
-  ObjectWriter writer(database, content);
+  ObjectWriter writer(database, content, city.get_shards().front().metadata.users);
   std::size_t object_count = 0;
   city.visit_objects([&](const Object& object, const CitySnapshot::Location& location) {
     writer.write_object(object, location);
     ++object_count;
   });
-  database.execute(fmt::format("{} COMMIT", indexes));
+  database.execute(fmt::format("{} {} COMMIT", indexes, user_access_update));
   return object_count;
 }
 

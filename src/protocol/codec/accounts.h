@@ -6,6 +6,9 @@
 #include <string>
 #include <string_view>
 
+#include "core/ids.h"
+#include "core/limits.h"
+
 namespace nimbara {
 
 inline constexpr std::string_view account_key_prefix = "account:";
@@ -17,8 +20,28 @@ inline constexpr std::string_view console_account_prefix = "console:";
 // Precedes the number in the key of an account's further characters. No account has it.
 inline constexpr char character_number_separator = '\x1f';
 inline constexpr std::uint32_t max_character_number = 99;
+inline constexpr std::size_t max_account_byte_count =
+    max_unique_key_byte_count - account_key_prefix.size();
+// The separator and the number don't count toward max_unique_key_byte_count.
+inline constexpr std::size_t max_character_key_byte_count = max_unique_key_byte_count + 3;
 
-// Returns the unique key of a character. An account's numbers start at 1 and have no gaps.
+// The target of the staff commands that shard 0 applies to a user. No object has this id, because
+// the genesis session creates none.
+inline constexpr ObjectId user_directory_id = make_object_id({}, genesis_session, 0);
+
+[[nodiscard]] inline bool is_valid_account(std::string_view account) {
+  return !account.empty() && account.size() <= max_account_byte_count &&
+         account.find(character_number_separator) == std::string_view::npos;
+}
+
+[[nodiscard]] inline std::size_t get_max_key_byte_count(std::string_view key) {
+  const bool has_number = key.starts_with(account_key_prefix) &&
+                          key.find(character_number_separator) != std::string_view::npos;
+  return has_number ? max_character_key_byte_count : max_unique_key_byte_count;
+}
+
+// Returns the unique key of a character. An account's numbers start at 1. An erasure or a repair
+// may leave gaps.
 [[nodiscard]] inline std::string make_account_key(std::string_view account,
                                                   std::uint32_t character_number = 1) {
   std::string key = std::string{account_key_prefix}.append(account);

@@ -31,6 +31,8 @@ struct Rules {
   bool drops_duplicate_items_on_import = version == 4;
 
   bool seals_foreign_placements = version >= 5;
+
+  bool has_user_directory = version >= 6;
 };
 
 }  // namespace nimbara

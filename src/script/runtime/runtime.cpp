@@ -5,6 +5,7 @@
 
 #include "game/actions/doors.h"
 #include "game/actions/health.h"
+#include "game/actions/users.h"
 #include "game/space/reach.h"
 #include "game/transaction/events.h"
 #include "game/transaction/objects.h"
@@ -218,6 +219,7 @@ Outcome Runtime::run_script_action(game::Transaction& transaction, Host& host,
                   push_value(state, parsed.action.script().arguments());
                   push_object(state, ObjectId{parsed.action.target()});
                   lua_call(state, 3, 1);
+                  game::require_undeleted_recipient(transaction, ObjectId{parsed.action.target()});
                   result.set_detail(read_value(state, -1, "the return value").SerializeAsString());
                 });
 }

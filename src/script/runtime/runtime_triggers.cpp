@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include "core/planted_bugs.h"
+#include "game/actions/messages.h"
+#include "game/actions/users.h"
 #include "game/items/stacks.h"
 #include "game/transaction/events.h"
 #include "game/transaction/objects.h"
@@ -97,6 +99,10 @@ Outcome Runtime::run_message(game::Transaction& transaction, Host& host,
     }
     transaction.consume_message(id, /*is_refused=*/false);
     return run_call(transaction, host, std::move(call));
+  }
+  if (game::must_return_goods(transaction.get_actor(), message)) {
+    game::receive_message(transaction, id, /*path=*/{});
+    return {};
   }
   const proto::Value description = describe_message(message, payload.arguments());
   Outcome outcome =

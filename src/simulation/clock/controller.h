@@ -22,8 +22,9 @@ struct Controller {
 
   std::map<std::uint64_t, proto::Input> actions;  // By sequence; none has been applied.
   std::optional<proto::Input> deferred_login;     // Or a logout, while the character is locked.
-  Instant login_deferral_time;                    // Since when deferred_login is a login.
-  bool has_applied_action = false;                // In this partition.
+  std::optional<proto::Input> deferred_user_copy;
+  Instant login_deferral_time;      // Since when deferred_login is a login.
+  bool has_applied_action = false;  // In this partition.
   // While it is positive, the leader may not know the character's position after a teleport.
   std::uint32_t reposition_step_count = 0;
   Instant last_input_time;  // Delays dormancy, and the input timeout of a suspended group.

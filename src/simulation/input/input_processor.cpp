@@ -74,8 +74,12 @@ bool InputProcessor::handle_input(proto::Input& input) {
   if (entry == controllers_.end()) return false;
   auto& [id, controller] = *entry;
   const Object& character = writer_.get_store().get(id);
-  if (input.has_revocation()) {
-    if (!writer_.is_locked(character)) change_login(id, controller, input);
+  if (input.has_revocation() || input.has_user_copy()) {
+    if (!writer_.is_locked(character)) {
+      change_login(id, controller, input);
+    } else if (input.has_user_copy()) {
+      controller.deferred_user_copy = std::move(input);
+    }
     return true;
   }
   const proto::InputState& state = character.data->input();

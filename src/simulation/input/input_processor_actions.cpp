@@ -117,6 +117,9 @@ void InputProcessor::append_pins(std::vector<PartyPin*>& pins) {
 std::optional<proto::Input> InputProcessor::resume_character(ObjectId id) {
   const auto entry = controllers_.find(id);
   if (entry == controllers_.end()) return std::nullopt;
+  // The character's actions may lend it again, and must not keep a ban from it.
+  if (const auto copy = std::exchange(entry->second.deferred_user_copy, {}))
+    change_login(id, entry->second, *copy);
   wait_tracker_.erase_later_waits(id);
   run_actions(id, entry->second, nullptr, /*is_admitted=*/true);
   return std::exchange(entry->second.deferred_login, {});

@@ -3,7 +3,6 @@
 #include "auth/claims_value.h"
 #include "game/actions/login.h"
 #include "game/actions/users.h"
-#include "game/transaction/events.h"
 #include "game/transaction/objects.h"
 #include "script/sandbox/limits.h"
 #include "simulation/input/action_wait_tracker.h"
@@ -45,6 +44,17 @@ std::string describe_refusal(const proto::ActionResult& result) {
 
 void LoginRunner::apply_input(ObjectId id, const proto::Input& input) {
   if (input.has_login()) return apply_login(id, input);
+  if (input.has_user_copy()) {
+    proto::UserCopy copy;
+    if (!copy.ParseFromString(input.user_copy()) ||
+        !game::is_newer_copy(writer_.get_store().get(id), copy)) {
+      return;
+    }
+    writer_.run_transaction(id, "copy_user", [&](game::Transaction& transaction) {
+      game::apply_user_copy(transaction, copy);
+    });
+    return;
+  }
   if (!input.has_revocation()) {
     writer_.run_transaction(id, "logout", [](game::Transaction& transaction) {
       game::log_out(transaction);
@@ -86,15 +96,20 @@ bool LoginRunner::prepare_character(ObjectId id, const Login& login) {
   const Object& character = writer_.get_store().get(id);
   const proto::UserState user = game::get_controller_state(*character.data).user();
   if (game::is_deleted(user) || user.refused_nonce() == login.nonce()) return false;
-  if (login.is_deletion()) return game::is_logged_out(character);
-  if (!game::is_logged_out(character) || login.is_service()) return true;
-  if (!game::is_ticket_usable(character, context_.definition.player_limits(),
-                              login.has_ticket() ? std::optional(login.ticket()) : std::nullopt)) {
-    return false;
+  if (!login.is_deletion()) {
+    return !game::is_logged_out(character) || login.is_service() ||
+           game::is_ticket_usable(
+               character, context_.definition.player_limits(),
+               login.has_ticket() ? std::optional(login.ticket()) : std::nullopt);
   }
-  if (game::lacks_access_copy(user) && !user.has_subscribed())
-    writer_.run_transaction(id, "subscribe_to_access", game::subscribe_to_access);
-  return !game::lacks_access_copy(user);
+  if (user.deletion_nonce() != login.nonce()) return false;
+  const std::string obstacle = game::find_deletion_obstacle(character);
+  if (obstacle.empty()) return true;
+  writer_.run_transaction(id, get_transaction_name(login), [&](game::Transaction& transaction) {
+    transaction.get_record().set_result(proto::RESULT_NOT_PERMITTED);
+    game::refuse_login(transaction, login.nonce(), /*ticket=*/0, obstacle);
+  });
+  return false;
 }
 
 // Otherwise on_create could overwrite what the hooks have set.
@@ -135,10 +150,8 @@ void LoginRunner::run_rule(game::Transaction& transaction, const Login& login) {
     game::log_in(transaction, login.nonce(), login.is_service(), login.ticket());
     return clear_saved_wait(transaction);
   }
-  game::set_deletion_time(transaction,
-                          to_microseconds(context_.environment.get_wall_time().time_since_epoch()));
-  transaction.emit_event(game::make_event("character_deletion", {}));
-  transaction.change_login(0);  // A repetition must not follow an `undelete`.
+  game::delete_character(transaction,
+                         to_microseconds(context_.environment.get_wall_time().time_since_epoch()));
 }
 
 std::vector<proto::Input> LoginRunner::poll_waiting_logins() {

@@ -12,8 +12,8 @@ class LoginRunner {
   LoginRunner(SessionContext& context, PartitionWriter& writer, ScriptSystem& scripts)
       : context_(context), writer_(writer), scripts_(scripts) {}
 
-  // `input` is a revocation, a login at the character's login_epoch, or otherwise a logout. It may
-  // have no effect; its sender repeats it.
+  // `input` is a revocation, a user's copy, a login at the character's login_epoch, or otherwise a
+  // logout. It may have no effect; its sender repeats it.
   void apply_input(ObjectId id, const proto::Input& input);
   // Returns the logins whose handlers have waited, and can run again.
   [[nodiscard]] std::vector<proto::Input> poll_waiting_logins();

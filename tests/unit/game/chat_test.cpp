@@ -51,7 +51,7 @@ TEST_F(ChatTest, RefusesBadText) {
 }
 
 TEST_F(ChatTest, RefusesTextOfOnlyUnicodeSpaces) {
-  for (const char* text : {"\u3000", "\u00A0 \u2003", "/me \u3000"})
+  for (const char* text : {"\u3000", "\u00A0 \u2003", "/me \u3000", "\u200B", "\uFEFF\u3164"})
     EXPECT_EQ(send_text(text), proto::RESULT_MALFORMED) << text;
   EXPECT_EQ(send_text("\u3000\u3042"), proto::RESULT_OK);
 }

@@ -1,5 +1,8 @@
+#include <google/protobuf/text_format.h>
+
 #include "core/limits.h"
 #include "game/actions/login.h"
+#include "game/actions/users.h"
 #include "game/transaction/constants.h"
 #include "tests/unit/game/roleplay_fixture.h"
 
@@ -41,6 +44,11 @@ class StaffTest : public RoleplayFixture {
     return run_command(holder, fmt::format("restore {{ recipient: {} item: {} quantity: {} }}",
                                            to_number(recipient), to_number(item), quantity));
   }
+  void copy_user(ObjectId id, const std::string& copy) {
+    proto::UserCopy parsed;
+    ASSERT_TRUE(google::protobuf::TextFormat::ParseFromString(copy, &parsed));
+    run_rule(id, [&](Transaction& transaction) { apply_user_copy(transaction, parsed); });
+  }
   [[nodiscard]] proto::Access get_access(ObjectId id) const {
     return get_controller_state(*store_.get(id).data).access();
   }
@@ -81,31 +89,17 @@ TEST_F(StaffTest, KickEndsOnlyACurrentLogin) {
 
 TEST_F(StaffTest, BanOfAnOfflineCharacterFencesAConcurrentLogin) {
   const std::uint64_t login_epoch = get_login_epoch(bob);
-  EXPECT_EQ(run_command(bob, "ban { expiry_wall_time_us: 99 }"), proto::RESULT_OK);
+  copy_user(bob, "version: 5 ban_version: 5 access { ban_expiry_wall_time_us: 99 }");
   EXPECT_EQ(get_access(bob).ban_expiry_wall_time_us(), 99);
-  EXPECT_GT(get_login_epoch(bob), login_epoch);
-  EXPECT_EQ(run_command(bob, "allowlist { is_enabled: true }"), proto::RESULT_OK);
-  EXPECT_EQ(run_command(bob, "unban {}"), proto::RESULT_OK);
+  EXPECT_EQ(get_login_epoch(bob), login_epoch + 1);
+  copy_user(bob, "version: 7 ban_version: 5 access { is_allowlisted: true }");
   EXPECT_EQ(get_access(bob).ShortDebugString(), "is_allowlisted: true");
+  EXPECT_EQ(get_login_epoch(bob), login_epoch + 1);
 }
 
-TEST_F(StaffTest, AccountRecordsItsRemovalFromTheAllowlist) {
-  EXPECT_EQ(run_command(bob, "allowlist {}"), proto::RESULT_OK);
-  EXPECT_TRUE(get_access(bob).is_removed_from_allowlist());
-  EXPECT_EQ(run_command(bob, "allowlist { is_enabled: true }"), proto::RESULT_OK);
-  EXPECT_FALSE(get_access(bob).is_removed_from_allowlist());
-}
-
-TEST_F(StaffTest, OnlyUnbanShortensABan) {
-  for (const auto& [command, expected_expiry_us] :
-       {std::pair{"ban { expiry_wall_time_us: 99 }", 99},
-        {"ban { expiry_wall_time_us: 3 }", 99},
-        {"ban { expiry_wall_time_us: 200 }", 200},
-        {"unban {}", 0},
-        {"ban { expiry_wall_time_us: 3 }", 3}}) {
-    EXPECT_EQ(run_command(bob, command), proto::RESULT_OK);
-    EXPECT_EQ(get_access(bob).ban_expiry_wall_time_us(), expected_expiry_us) << command;
-  }
+TEST_F(StaffTest, BanEndsTheLoginAlthoughTheSameCopyHasItsUnban) {
+  copy_user(alice, "version: 6 ban_version: 5");
+  EXPECT_TRUE(is_logged_out(store_.get(alice)));
 }
 
 TEST_F(StaffTest, KicksAndBansACharacterAtEveryLimitOfItsControllerState) {
@@ -121,7 +115,25 @@ TEST_F(StaffTest, KicksAndBansACharacterAtEveryLimitOfItsControllerState) {
   state.mutable_access()->set_ban_reason(std::string(max_chat_byte_count, 'x'));
   run_rule(alice, [&](Transaction& transaction) { transaction.set_state(alice, state); });
   EXPECT_EQ(run_command(alice, "kick {}"), proto::RESULT_OK);
-  EXPECT_EQ(run_command(alice, "ban { expiry_wall_time_us: 99 }"), proto::RESULT_OK);
+  copy_user(alice, fmt::format("version: {0} ban_version: {0} requires_ticket: true "
+                               "deletion_nonce: 1 access {{ ban_expiry_wall_time_us: 99 "
+                               "ban_reason: '{1}' }}",
+                               INT64_MAX, std::string(max_chat_byte_count, 'y')));
+  EXPECT_EQ(get_access(alice).ban_expiry_wall_time_us(), 99);
+}
+
+TEST_F(StaffTest, DeletedCharacterGetsNeitherMintedNorReturnedGoods) {
+  copy_user(bob, "version: 1 deletion_wall_time_us: 5");
+  const std::int64_t balance = get_balance(bob);
+  const std::int64_t holder_balance = get_balance(alice);
+
+  EXPECT_EQ(run_command(bob, "mint { amount: 5 }"), proto::RESULT_UNKNOWN_TARGET);
+  EXPECT_EQ(
+      run_command(alice, fmt::format("restore {{ recipient: {} amount: 5 }}", to_number(bob))),
+      proto::RESULT_REFUSED);
+
+  EXPECT_EQ(get_balance(bob), balance);
+  EXPECT_EQ(get_balance(alice), holder_balance);
 }
 
 TEST_F(StaffTest, FrozenCharacterNeitherActsNorIsCarried) {

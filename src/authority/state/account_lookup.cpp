@@ -1,0 +1,55 @@
+#include "authority/state/account_lookup.h"
+
+#include "protocol/codec/accounts.h"
+#include "protocol/codec/user_rows.h"
+
+namespace nimbara {
+
+AccountState read_account(const AuthorityState& directory, std::string_view account) {
+  AccountState state;
+  if (!is_valid_account(account)) return state;
+  std::string key = make_account_key(account);
+  const std::size_t prefix_size = key.size() + 1;
+  for (std::uint32_t number = 1; number <= max_character_number; ++number) {
+    if (number > 1) {
+      key.resize(prefix_size, character_number_separator);
+      key += std::to_string(number);
+    }
+    const ObjectId character = directory.keys.find_owner(key);
+    if (character == ObjectId{}) continue;
+    state.characters.push_back(character);
+    state.numbers.push_back(number);
+    if (state.row.revision() != 0) continue;
+    const UserTable& users = directory.metadata.users;
+    if (auto row = users.find_row(users.find_user(character))) state.row = *std::move(row);
+  }
+  // A forced recovery may have given a key to another character.
+  auto& characters = *state.row.mutable_characters();
+  const auto lacks_key = [&](const proto::UserRow::Character& character) {
+    return std::ranges::count(state.characters, ObjectId{character.id()}) == 0;
+  };
+  characters.erase(std::remove_if(characters.begin(), characters.end(), lacks_key),
+                   characters.end());
+  return state;
+}
+
+std::optional<std::string> find_account_name(const AuthorityState& directory, ObjectId character) {
+  if (!directory.keys.has_key(character)) return std::nullopt;
+  const std::optional<AccountKey> key = parse_account_key(directory.keys.get_key(character));
+  if (!key || !is_valid_account(key->account)) return std::nullopt;
+  return std::string{key->account};
+}
+
+proto::ControllerState read_current_state(const AuthorityState& directory, ObjectId character,
+                                          proto::ControllerState saved_state) {
+  const std::optional<std::string> account = find_account_name(directory, character);
+  const proto::UserRow row = account ? read_account(directory, *account).row : proto::UserRow();
+  if (row.revision() == 0) return saved_state;
+  proto::UserRow::Character unlisted;
+  unlisted.set_deletion_wall_time_us(saved_state.user().deletion_wall_time_us());
+  const proto::UserRow::Character* listed = find_row_character(row, character);
+  write_user_copy(make_user_copy(row, listed != nullptr ? *listed : unlisted), saved_state);
+  return saved_state;
+}
+
+}  // namespace nimbara

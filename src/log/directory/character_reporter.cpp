@@ -1,0 +1,76 @@
+#include "log/directory/character_reporter.h"
+
+#include "protocol/codec/districts.h"
+
+namespace nimbara::shard {
+
+void CharacterReporter::handle_query(const proto::CharacterQuery& query) {
+  for (const proto::CharacterQuery::Entry& entry : query.entries()) {
+    unanswered_entries_.erase(ObjectId{entry.character()});
+    examine_character(entry);
+  }
+}
+
+void CharacterReporter::handle_applied(const ApplyResult& result) {
+  if (unanswered_entries_.empty()) return;
+  for (const ApplyResult::Change& change : result.changes) {
+    if (change.is_movement_only) continue;
+    if (const auto entry = unanswered_entries_.extract(change.id))
+      examine_character(entry.mapped());
+  }
+}
+
+Instant CharacterReporter::poll(Instant now) {
+  const proto::WorldDefinition& definition = *authority_.get_metadata().definition;
+  const proto::CharacterQuery query = users_.advance_users(now);
+  if (!query.entries().empty()) {
+    handle_query(query);
+    proto::ShardMessage message;
+    message.set_character_query(query.SerializeAsString());
+    for (std::uint32_t shard = 0; shard < get_shard_count(definition); ++shard) {
+      if (shard != definition.shard()) links_.send(ShardId{shard}, message);
+    }
+  }
+  if (ShardId{definition.shard()} == directory_shard) {
+    users_.handle_report(report_);
+  } else if (!report_.entries().empty()) {
+    proto::ShardMessage message;
+    message.set_character_report(report_.SerializeAsString());
+    links_.send(directory_shard, std::move(message));
+  }
+  report_.Clear();
+  // The next poll flushes the inputs.
+  return query.entries().empty() ? std::max(now, users_.get_due_time()) : now;
+}
+
+void CharacterReporter::examine_character(const proto::CharacterQuery::Entry& entry) {
+  const Object* character = authority_.get_store().find(ObjectId{entry.character()});
+  proto::ControllerState state;
+  if (character == nullptr || !state.ParseFromString(character->data->controller_state())) return;
+  const proto::InputState& login = character->data->input();
+  const std::uint64_t deletion_nonce = entry.copy().deletion_nonce();
+  proto::Input input;
+  if (state.user().row_version() < entry.copy().version()) {
+    // An erased character saves no copy, and leaves its row when shard 0 learns of that.
+    if (character->data->unique_key().empty()) return;
+    input.set_user_copy(entry.copy().SerializeAsString());
+  } else if (deletion_nonce != 0 && state.user().deletion_nonce() == deletion_nonce) {
+    input.set_login_epoch(login.login_epoch());
+    input.mutable_login()->set_nonce(deletion_nonce);
+    input.mutable_login()->set_claims(entry.deletion_claims());
+    input.mutable_login()->set_is_deletion(true);
+  } else {
+    proto::CharacterReport::Entry& report = *report_.add_entries();
+    report.set_character(entry.character());
+    *report.mutable_access() = state.access();
+    *report.mutable_user() = state.user();
+    report.set_has_logged_in(login.login_epoch() != 0);
+    if (is_online_player(*character)) report.set_online_ticket(login.ticket());
+    return;
+  }
+  input.set_character(entry.character());
+  unanswered_entries_[character->id] = entry;
+  router_.route_input(std::move(input));
+}
+
+}  // namespace nimbara::shard

@@ -1,0 +1,271 @@
+#include "log/directory/user_directory.h"
+
+#include "authority/apply/user_applier.h"
+#include "core/check.h"
+#include "protocol/codec/accounts.h"
+#include "protocol/codec/districts.h"
+
+namespace nimbara::shard {
+namespace {
+
+using Character = proto::UserRow::Character;
+using Staff = proto::MessagePayload::Staff;
+
+constexpr Duration min_query_interval = 50ms;
+constexpr Duration max_query_interval = 1s;
+// Gateways repeat their requests more often.
+constexpr Duration completion_timeout = 5s;
+constexpr int max_job_count_per_poll = 256;
+
+std::string serialize_change(const proto::Record& record) {
+  return record.has_claim_key() ? record.claim_key().SerializeAsString()
+                                : record.change_user().SerializeAsString();
+}
+
+void replace_message(const proto::Message& message, const Staff& staff, std::uint64_t target,
+                     proto::ChangeUser& change) {
+  proto::MessagePayload payload;
+  *payload.mutable_staff() = staff;
+  change.set_message(message.id());
+  change.set_message_target(target);
+  change.set_message_payload(payload.SerializeAsString());
+}
+
+proto::Record make_record(proto::ChangeUser change) {
+  proto::Record record;
+  *record.mutable_change_user() = std::move(change);
+  return record;
+}
+
+void add_query_entries(const AccountState& state, const CharacterReports& reports,
+                       proto::CharacterQuery& query) {
+  for (const ObjectId id : state.characters) {
+    const Character* character = find_row_character(state.row, id);
+    if (character == nullptr ? reports.contains(id) : !needs_report(state.row, *character))
+      continue;
+    proto::CharacterQuery::Entry& entry = *query.add_entries();
+    entry.set_character(to_number(id));
+    if (character == nullptr) continue;
+    *entry.mutable_copy() = make_user_copy(state.row, *character);
+    entry.set_deletion_claims(character->deletion().claims());
+  }
+}
+
+}  // namespace
+
+bool UserDirectory::is_changing(const std::string& account) const {
+  const auto entry = jobs_.find(account);
+  return entry != jobs_.end() && entry->second.is_changing;
+}
+
+void UserDirectory::propose_change(const std::string& account, proto::Record record) {
+  const bool was_changing = std::exchange(jobs_[account].is_changing, true);
+  NIMBARA_CHECK(!was_changing, "an account has two changes in flight");
+  changing_accounts_[serialize_change(record)] = account;
+  proposer_.propose(std::move(record));
+}
+
+void UserDirectory::request_completion(const std::string& account) {
+  schedule_job(account).completion_deadline = environment_.get_time() + completion_timeout;
+}
+
+void UserDirectory::handle_report(const proto::CharacterReport& report) {
+  for (const proto::CharacterReport::Entry& entry : report.entries()) {
+    const ObjectId id{entry.character()};
+    const std::optional<std::string> account = find_account_name(authority_.get_state(), id);
+    if (account && jobs_.contains(*account)) schedule_job(*account).reports[id] = entry;
+  }
+}
+
+void UserDirectory::handle_applied(const proto::Record& record, const ApplyResult& result) {
+  if (!record.has_claim_key() && !record.has_change_user()) {
+    if (!has_loaded_jobs_) return;
+    for (const MessageId id : result.deliverable_messages) add_command(id);
+  } else if (const auto entry = changing_accounts_.extract(serialize_change(record))) {
+    const bool is_accepted = result.verdict == proto::VERDICT_ACCEPTED;
+    const Instant time =
+        is_accepted ? Instant::min() : environment_.get_time() + min_query_interval;
+    schedule_job(entry.mapped(), time).is_changing = false;
+    changed_accounts_.insert(entry.mapped());
+  }
+}
+
+proto::CharacterQuery UserDirectory::advance_users(Instant now) {
+  proto::CharacterQuery query;
+  const ShardMetadata& metadata = authority_.get_metadata();
+  if (ShardId{metadata.definition->shard()} != directory_shard) return query;
+  if (!std::exchange(has_loaded_jobs_, true)) load_jobs();
+  for (int count = 0; count < max_job_count_per_poll && get_due_time() <= now; ++count) {
+    const auto entry = jobs_.find(due_times_.extract(due_times_.begin()).value().second);
+    auto& [account, job] = *entry;
+    job.due_time = Instant::max();
+    if (!job.is_changing && !advance_job(account, job, query, now)) jobs_.erase(entry);
+  }
+  return query;
+}
+
+void UserDirectory::load_jobs() {
+  const AuthorityState& state = authority_.get_state();
+  for (const ObjectId user : state.metadata.users.list_unsettled_users()) {
+    const proto::UserRow row = state.metadata.users.find_row(user).value_or(proto::UserRow());
+    for (const Character& character : row.characters()) {
+      if (const auto account = find_account_name(state, ObjectId{character.id()}))
+        schedule_job(*account);
+    }
+  }
+  for (const auto& queued : state.store.get_message_table().collect_queue(user_directory_id))
+    add_command(queued.id);
+}
+
+UserDirectory::Job& UserDirectory::schedule_job(const std::string& account, Instant time) {
+  Job& job = jobs_[account];
+  if (time >= job.due_time) return job;
+  due_times_.erase({std::exchange(job.due_time, time), account});
+  due_times_.emplace(time, account);
+  return job;
+}
+
+void UserDirectory::add_command(MessageId id) {
+  const Command command = read_command(id);
+  if (command.message == nullptr) return;
+  const std::string& named_account = command.staff.command().account();
+  const std::string account =
+      is_valid_account(named_account)
+          ? named_account
+          : find_account_name(authority_.get_state(), ObjectId{command.staff.target()})
+                .value_or("");
+  schedule_job(account).commands.push_back(id);
+}
+
+UserDirectory::Command UserDirectory::read_command(MessageId id) const {
+  const auto entry = authority_.get_store().get_messages().find(id);
+  proto::MessagePayload payload;
+  if (entry == authority_.get_store().get_messages().end() ||
+      !awaits_user_directory(authority_.get_metadata(), *entry->second) ||
+      !payload.ParseFromString(entry->second->payload())) {
+    return {};
+  }
+  return {entry->second.get(), payload.staff()};
+}
+
+bool UserDirectory::advance_job(const std::string& account, Job& job, proto::CharacterQuery& query,
+                                Instant now) {
+  std::erase_if(job.commands, [&](MessageId id) { return read_command(id).message == nullptr; });
+  const AccountState state = read_account(authority_.get_state(), account);
+  std::optional<proto::Record> record = complete_account(account, state, job);
+  if (!record) {
+    std::optional<proto::ChangeUser> change = apply_next_command(state, job);
+    if (!change) change = apply_reports(state.row, job, now);
+    if (!change) change = finish_next_command(state.row, job);
+    if (change) record = make_record(*std::move(change));
+  }
+  const auto is_unsettled = [&](const Character& character) {
+    return needs_report(state.row, character);
+  };
+  const bool needs_query =
+      std::ranges::any_of(state.row.characters(), is_unsettled) ||
+      (!state.is_row_complete() && (!job.commands.empty() || now < job.completion_deadline));
+  if (job.queried_version != state.row.version()) {
+    job.queried_version = state.row.version();
+    job.query_time = now;
+    job.query_interval = {};
+  }
+  if (needs_query && now >= job.query_time) {
+    add_query_entries(state, job.reports, query);
+    job.query_interval = std::clamp(2 * job.query_interval, min_query_interval, max_query_interval);
+    job.query_time = now + job.query_interval;
+  }
+  if (record) {
+    propose_change(account, *std::move(record));
+  } else if (needs_query) {
+    schedule_job(account, job.query_time);
+  }
+  return job.is_changing || needs_query;
+}
+
+std::optional<proto::Record> UserDirectory::complete_account(const std::string& account,
+                                                             const AccountState& state,
+                                                             const Job& job) const {
+  if (state.characters.empty() && !account.empty() && !job.commands.empty()) {
+    const Staff staff = read_command(job.commands.front()).staff;
+    if (staff.has_result() || staff.command().account() != account ||
+        authority_.get_metadata().last_counter == max_object_counter) {
+      return std::nullopt;
+    }
+    proto::Record record;
+    *record.mutable_claim_key() = add_character({}, account, /*creation_id=*/0, get_wall_time_us());
+    return record;
+  }
+  const auto is_known = [&](ObjectId id) {
+    return find_row_character(state.row, id) != nullptr || job.reports.contains(id);
+  };
+  if (state.is_row_complete() || !std::ranges::all_of(state.characters, is_known))
+    return std::nullopt;
+  return make_record(make_row_change(complete_row(state, job.reports, get_wall_time_us())));
+}
+
+// The message keeps the result, so that no later leader applies the command again.
+std::optional<proto::ChangeUser> UserDirectory::apply_next_command(const AccountState& state,
+                                                                   const Job& job) const {
+  if (!state.is_row_complete()) return std::nullopt;
+  for (const MessageId id : job.commands) {
+    auto [message, staff] = read_command(id);
+    if (staff.has_result()) continue;
+    proto::UserRow row = state.row;
+    if (!staff.command().account().empty() && !row.characters().empty())
+      staff.set_target(row.characters(0).id());
+    staff.mutable_command()->clear_account();
+    staff.set_result(apply_user_command(row, staff.command(), ObjectId{staff.target()},
+                                        authority_.get_metadata().definition->player_limits(),
+                                        get_wall_time_us()));
+    proto::ChangeUser change;
+    if (staff.result() == proto::RESULT_OK) {
+      staff.set_row_version(row.version());
+      change = make_row_change(row);
+    }
+    replace_message(*message, staff, message->target(), change);
+    return change;
+  }
+  return std::nullopt;
+}
+
+std::optional<proto::ChangeUser> UserDirectory::apply_reports(proto::UserRow row, Job& job,
+                                                              Instant now) {
+  const std::string previous_bytes = row.SerializeAsString();
+  std::erase_if(job.reports, [&](const auto& entry) {
+    const auto& [id, report] = entry;
+    const Character* character = find_row_character(row, id);
+    if (character == nullptr) return false;
+    apply_report(row, report, has_slot(id));
+    if (character->may_lack_slot() && requires_ticket(report.user()) && report.has_online_ticket())
+      slots_.add_online_character(id, report.online_ticket(), now);
+    return true;
+  });
+  if (row.SerializeAsString() == previous_bytes) return std::nullopt;
+  return make_row_change(row);
+}
+
+// A character without a slot logs in only after a further AccountReply, which has the row.
+std::optional<proto::ChangeUser> UserDirectory::finish_next_command(const proto::UserRow& row,
+                                                                    const Job& job) const {
+  for (const MessageId id : job.commands) {
+    const Command command = read_command(id);
+    const Staff& staff = command.staff;
+    const auto is_awaited = [&](const Character& character) {
+      return character.saved_version() < staff.row_version() &&
+             (staff.command().has_undelete()
+                  ? character.id() == staff.target()
+                  : character.may_lack_slot() || has_slot(ObjectId{character.id()}));
+    };
+    if (!staff.has_result() || std::ranges::any_of(row.characters(), is_awaited)) continue;
+    // The root whose script has sent a command may be deleted by now.
+    const bool is_for_target = staff.actor() == 0 && staff.result() == proto::RESULT_OK;
+    proto::ChangeUser change;
+    replace_message(*command.message, staff,
+                    is_for_target ? staff.target() : command.message->sender(), change);
+    return change;
+  }
+  return std::nullopt;
+}
+
+}  // namespace nimbara::shard

@@ -1,0 +1,99 @@
+#include "operations/backup/restored_users.h"
+
+#include "authority/state/account_lookup.h"
+#include "game/transaction/objects.h"
+#include "operations/backup/later_restrictions.h"
+#include "operations/backup/state_erasure.h"
+#include "protocol/codec/user_rows.h"
+
+namespace nimbara::backup {
+namespace {
+
+void edit_shard(history::CityState::Shard& shard,
+                const std::function<void(proto::ShardState&)>& edit) {
+  proto::ShardState state = shard.authority.take_snapshot().to_packed_proto();
+  edit(state);
+  shard.authority = Authority(state);
+}
+
+void edit_shards(history::CityState& city, const std::function<void(proto::ShardState&)>& edit) {
+  for (std::uint32_t shard = 0; shard < city.get_shards().size(); ++shard)
+    edit_shard(city.get_shard(ShardId{shard}), edit);
+}
+
+// Returns whether the row has changed.
+bool reconcile_row(const std::map<ObjectId, proto::ControllerState>& copies, proto::UserRow& row) {
+  const std::uint64_t saved_version = row.version();
+  bool has_mismatch = false;
+  for (proto::UserRow::Character& character : *row.mutable_characters()) {
+    const auto entry = copies.find(ObjectId{character.id()});
+    if (entry == copies.end()) continue;
+    const proto::UserState& user = entry->second.user();
+    if (user.row_version() > row.version()) {
+      const bool is_service = row.access().is_service();
+      *row.mutable_access() = get_user_access(entry->second.access());
+      row.mutable_access()->set_is_service(is_service);
+      row.set_version(user.row_version());
+      if (requires_ticket(user)) row.set_requires_tickets(true);
+    }
+    if (user.row_version() > saved_version)
+      character.set_deletion_wall_time_us(user.deletion_wall_time_us());
+    // A decided deletion changes no version.
+    has_mismatch |= user.row_version() < character.saved_version() ||
+                    (user.deletion_nonce() != 0 && !character.deletion().is_pending());
+    if (user.row_version() < character.saved_version()) character.set_may_lack_slot(true);
+  }
+  if (!has_mismatch && row.version() == saved_version) return false;
+  row.set_version(row.version() + 1);
+  return true;
+}
+
+}  // namespace
+
+void reconcile_users(const std::set<ObjectId>& erased_characters, history::CityState& state) {
+  const auto get_directory = [&]() -> const AuthorityState& {
+    return state.get_shards().front().authority.get_state();
+  };
+  if (std::ranges::any_of(erased_characters,
+                          [&](ObjectId id) { return get_directory().keys.has_key(id); })) {
+    edit_shards(state,
+                [&](proto::ShardState& shard) { erase_personal_data(erased_characters, shard); });
+  }
+  proto::ShardState rows;
+  get_directory().metadata.users.save_rows(rows);
+  const std::map<ObjectId, proto::ControllerState> copies =
+      rows.users().empty() ? std::map<ObjectId, proto::ControllerState>() : read_user_copies(state);
+  const bool has_changed = edit_user_rows(rows, [&](proto::UserRow& row) {
+    auto& characters = *row.mutable_characters();
+    const auto lost_characters = std::ranges::remove_if(characters, [&](const auto& character) {
+      return !get_directory().keys.has_key(ObjectId{character.id()});
+    });
+    const bool has_loss = !lost_characters.empty();
+    characters.erase(lost_characters.begin(), lost_characters.end());
+    return reconcile_row(copies, row) || has_loss;
+  });
+  if (has_changed) {
+    edit_shard(state.get_shard({}), [&](proto::ShardState& shard) {
+      shard.mutable_users()->Swap(rows.mutable_users());
+    });
+  }
+  const PendingCommands commands = list_pending_commands(state);
+  if (commands.empty()) return;
+  edit_shards(state, [&](proto::ShardState& shard) {
+    apply_pending_commands(commands, state.get_shards().front().authority, shard);
+  });
+}
+
+void remove_from_rows(const std::set<ObjectId>& characters, proto::ShardState& state) {
+  edit_user_rows(state, [&](proto::UserRow& row) {
+    auto& listed = *row.mutable_characters();
+    const auto removed = std::ranges::remove_if(listed, [&](const auto& character) {
+      return characters.contains(ObjectId{character.id()});
+    });
+    const bool has_changed = !removed.empty();
+    listed.erase(removed.begin(), removed.end());
+    return has_changed;
+  });
+}
+
+}  // namespace nimbara::backup

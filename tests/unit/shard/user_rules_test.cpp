@@ -1,0 +1,104 @@
+#include "log/directory/user_rules.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/unit/authority/authority_fixture.h"
+
+namespace nimbara::shard {
+namespace {
+
+using testing::HasSubstr;
+
+class UserRulesTest : public testing::Test {
+ protected:
+  proto::ResultCode apply_command(const std::string& command, std::uint64_t target = 1) {
+    return apply_user_command(row_, parse_text<proto::StaffCommand>(command), ObjectId{target},
+                              parse_text<proto::PlayerLimits>("max_character_count: 2"),
+                              /*now_us=*/0);
+  }
+
+  // `reports` are those of the characters 1, 2 and so on, none of which is in a row.
+  static proto::UserRow migrate_user(const std::vector<std::string>& reports) {
+    AccountState account;
+    CharacterReports entries;
+    for (const std::string& report : reports) {
+      const ObjectId id{entries.size() + 1};
+      (entries[id] = parse_text<proto::CharacterReport::Entry>(report))
+          .set_character(to_number(id));
+      account.characters.push_back(id);
+      account.numbers.push_back(entries.size());
+    }
+    return complete_row(account, entries, /*now_us=*/50);
+  }
+
+  proto::UserRow row_ = parse_text<proto::UserRow>("id: 1 characters { id: 1 number: 1 }");
+};
+
+TEST_F(UserRulesTest, OnlyUnbanShortensABan) {
+  for (const auto& [command, expected_expiry_us] :
+       {std::pair{"ban { expiry_wall_time_us: 99 }", 99},
+        {"ban { expiry_wall_time_us: 3 }", 99},
+        {"ban { expiry_wall_time_us: 200 }", 200},
+        {"unban {}", 0},
+        {"ban { expiry_wall_time_us: 3 }", 3}}) {
+    EXPECT_EQ(apply_command(command), proto::RESULT_OK);
+    EXPECT_EQ(row_.access().ban_expiry_wall_time_us(), expected_expiry_us) << command;
+  }
+}
+
+TEST_F(UserRulesTest, AccountRecordsItsRemovalFromTheAllowlist) {
+  EXPECT_EQ(apply_command("allowlist {}"), proto::RESULT_OK);
+  EXPECT_TRUE(row_.access().is_removed_from_allowlist());
+  EXPECT_EQ(apply_command("allowlist { is_enabled: true }"), proto::RESULT_OK);
+  EXPECT_EQ(row_.access().ShortDebugString(), "is_allowlisted: true");
+}
+
+TEST_F(UserRulesTest, UndeleteKeepsTheCharacterLimit) {
+  row_.MergeFrom(parse_text<proto::UserRow>(R"(characters { id: 2 deletion_wall_time_us: 1 }
+                                               characters { id: 3 deletion_wall_time_us: 1 })"));
+
+  EXPECT_EQ(apply_command("undelete {}", 2), proto::RESULT_OK);
+  EXPECT_EQ(apply_command("undelete {}", 2), proto::RESULT_OK);
+  EXPECT_EQ(apply_command("undelete {}", 3), proto::RESULT_LIMIT_EXCEEDED);
+
+  EXPECT_FALSE(is_deleted(row_.characters(1)));
+  EXPECT_TRUE(is_deleted(row_.characters(2)));
+}
+
+TEST_F(UserRulesTest, MigratedUserHasTheAccessOfItsFirstCharacterAndEveryDeletion) {
+  const proto::UserRow row =
+      migrate_user({R"(access { ban_expiry_wall_time_us: 99 ban_reason: "spam" kick_reason: "rude" }
+          user { other_characters: 2 deletion_wall_time_us: 7 })",
+                    "access { is_allowlisted: true } user { first_character: 1 creation_id: 5 }"});
+
+  EXPECT_EQ(row.access().ShortDebugString(), R"(ban_expiry_wall_time_us: 99 ban_reason: "spam")");
+  EXPECT_EQ(find_default_character(row), ObjectId{2});
+  EXPECT_EQ(row.characters(1).creation_id(), 5U);
+  EXPECT_TRUE(needs_report(row, row.characters(1)));
+  EXPECT_EQ(row.ban_version(), row.version()) << "the second character may be online";
+  EXPECT_THAT(find_deletion_error(row, ObjectId{2}), HasSubstr("last character"));
+}
+
+// Release 0.5.0 let a service token take the unplayed first character of a player.
+TEST_F(UserRulesTest, MigratedUserWithSeveralCharactersIsAPlayer) {
+  row_ = migrate_user({"access { is_service: true } has_logged_in: true", "has_logged_in: true"});
+
+  EXPECT_EQ(apply_command("ban { expiry_wall_time_us: 99 }"), proto::RESULT_OK);
+
+  row_ = migrate_user({"access { is_service: true } has_logged_in: true"});
+  EXPECT_EQ(apply_command("ban { expiry_wall_time_us: 99 }"), proto::RESULT_WRONG_KIND);
+}
+
+TEST_F(UserRulesTest, CopyFromALostRecordConfirmsNoLaterCommand) {
+  ASSERT_EQ(apply_command("ban { expiry_wall_time_us: 99 }"), proto::RESULT_OK);
+
+  apply_report(row_,
+               parse_text<proto::CharacterReport::Entry>("character: 1 user { row_version: 8 }"),
+               /*has_slot=*/false);
+
+  EXPECT_EQ(row_.characters(0).saved_version(), 0U);
+  EXPECT_GT(row_.version(), 8U);
+}
+
+}  // namespace
+}  // namespace nimbara::shard
