@@ -10,6 +10,7 @@ import { Kind, QUANTA_PER_METER, decodeMessage } from "./schema.js";
 import { getOrInsert } from "./support.js";
 
 const MAX_UNCONFIRMED_STEP_COUNT = 8;
+const USER_DIRECTORY_ID = `${2 ** 28}`;
 const GENESIS_SESSION = 1;
 const MAX_SESSION = 2 ** 26 - 1;
 const MAX_COUNTER = 2 ** 28 - 1;
@@ -79,6 +80,7 @@ export class Replay extends ObjectTable {
     if (record.open_session) this.#openSession(record.open_session);
     if (record.claim_key && !record.claim_key.object) this.#registerCharacter(record.claim_key);
     if (record.change_player_slots) this.#changePlayerSlots(record.change_player_slots);
+    if (record.change_user?.message) this.#redirectMessage(record.change_user);
     if (record.change_definition) this.#changeDefinition(record.change_definition);
     if (record.reserve_rows) this.rowTable.reserveRows(record.reserve_rows);
     if (record.create_rows) this.rowTable.createRows(record.create_rows);
@@ -213,6 +215,12 @@ export class Replay extends ObjectTable {
     const { playerSlots } = this.#shardState;
     for (const character of released_characters) playerSlots.delete(character);
     for (const { character, ticket } of granted_slots) playerSlots.set(character, ticket);
+  }
+
+  #redirectMessage({ message: id, message_target }) {
+    const message = this.messages.get(id);
+    if (message?.target !== USER_DIRECTORY_ID) this.observer.report("P14", `message ${id} does not wait for the user directory`);
+    else message.target = message_target;
   }
 
   // The scripted world places only roots.

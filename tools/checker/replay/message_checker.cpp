@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t max_root_byte_count = std::size_t{8} << 20U;
 constexpr std::size_t object_overhead_byte_count = 128;
 constexpr std::size_t max_rerouted_message_count = 1'024;
+// From docs/internals/users.md.
+constexpr std::uint64_t user_directory_target = std::uint64_t{1} << 28U;
 
 }  // namespace
 
@@ -80,7 +82,7 @@ void MessageChecker::route_message(proto::Message& message, bool may_forward,
   const bool has_transit = transit != state_.timeline.message_transits.end();
   if (has_transit) transit->second.is_returned = message.is_returned();
   if (!destination) {
-    if (is_deliverable || message.is_returned()) return;
+    if (is_deliverable || message.is_returned() || awaits_user_directory(message)) return;
     return_message(message);
     return route_message(message, /*may_forward=*/false);
   }
@@ -98,6 +100,30 @@ void MessageChecker::route_message(proto::Message& message, bool may_forward,
   proto::ForwardedMessage forwarded;
   *forwarded.mutable_message() = std::move(state_.shard->messages.extract(message.id()).mapped());
   state_.append_to_outbox(*destination, std::move(forwarded));
+}
+
+bool MessageChecker::awaits_user_directory(const proto::Message& message) const {
+  proto::MessagePayload payload;
+  return message.target() == user_directory_target && state_.shard->id == ShardId{} &&
+         state_.shard->rules_version >= 6 && message.amount() == 0 && message.items().empty() &&
+         payload.ParseFromString(message.payload()) && payload.has_staff();
+}
+
+void MessageChecker::redirect_message(const proto::ChangeUser& change) {
+  if (change.message() == 0) return;
+  const auto entry = state_.shard->messages.find(change.message());
+  if (entry == state_.shard->messages.end() || !awaits_user_directory(entry->second)) {
+    return state_.report({no_duplicate}, "message {} does not wait for the user directory",
+                         change.message());
+  }
+  entry->second.set_target(change.message_target());
+  entry->second.set_payload(change.message_payload());
+  state_.shard->deferred_messages.erase({change.message(), user_directory_target});
+  if (const auto transit = state_.timeline.message_transits.find(change.message());
+      transit != state_.timeline.message_transits.end()) {
+    transit->second.target = ObjectId{change.message_target()};
+  }
+  route_message(entry->second, /*may_forward=*/false);
 }
 
 // Returns the shard to try next for a target that the current one doesn't have.

@@ -22,10 +22,12 @@ class MessageChecker {
   void route_message(proto::Message& message, bool may_forward,
                      std::optional<ShardId> target_shard = std::nullopt);
   void recover_messages(const proto::RecoverMessages& recovery);
+  void redirect_message(const proto::ChangeUser& change);
 
  private:
   [[nodiscard]] std::optional<ShardId> find_forwarding_shard(const proto::Message& message) const;
   [[nodiscard]] bool may_exceed_target_limit(const proto::Message& message) const;
+  [[nodiscard]] bool awaits_user_directory(const proto::Message& message) const;
   void defer_long_queues();
 
   ReplayState& state_;

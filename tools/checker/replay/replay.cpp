@@ -113,6 +113,9 @@ void Replay::apply_record(const proto::DumpEntry& entry) {
     case proto::Record::kChangePlayerSlots:
       change_player_slots(record.change_player_slots(), state_);
       break;
+    case proto::Record::kChangeUser:
+      messages_.redirect_message(record.change_user());
+      break;
     case proto::Record::kClaimKey:
       keys_.claim_key(record.claim_key());
       break;

@@ -20,6 +20,7 @@ export class Ledger {
   #balances = new Map();
   #messages = new Map();
   #consumedIds = [];
+  #redirectedTargets = new Map();
 
   // Applies one shard's entries up to `lastIndex`.
   replayLog(entries, lastIndex) {
@@ -28,6 +29,7 @@ export class Ledger {
       if (Number(index) > lastIndex || verdict !== "VERDICT_ACCEPTED") continue;
       definition = (record.create_world ?? record.change_definition)?.definition ?? definition;
       if (record.claim_key) this.#createObject({ id: String(++lastCounter), data: definition.new_character });
+      if (record.change_user?.message) this.#redirectedTargets.set(record.change_user.message, record.change_user.message_target);
       for (const { operations = [] } of record.session_record?.batch?.transactions ?? []) {
         for (const operation of operations) this.#applyOperation(operation);
       }
@@ -37,7 +39,9 @@ export class Ledger {
   // Returns the balance of each existing object, by id.
   listBalances() {
     const balances = new Map(this.#balances);
-    for (const { target, amount = 0 } of this.#consumedIds.map((id) => this.#messages.get(id))) {
+    for (const id of this.#consumedIds) {
+      const { target: firstTarget, amount = 0 } = this.#messages.get(id);
+      const target = this.#redirectedTargets.get(id) ?? firstTarget;
       balances.set(target, balances.get(target) + Number(amount));
     }
     return Object.fromEntries([...balances].filter(([id]) => !this.#deletedIds.has(id)));
