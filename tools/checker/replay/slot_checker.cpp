@@ -7,8 +7,11 @@ void release_slot(std::uint64_t character, ReplayState& state) {
   const auto slot = state.shard->player_slots.extract(character);
   const ObjectNumber number = state.find_present_object(character);
   if (!slot || number == no_object) return;
-  const proto::InputState& input = state.objects[number].details->data.input();
-  if (input.ticket() < slot.mapped().ticket ||
+  const proto::ObjectData& data = state.objects[number].details->data;
+  const proto::InputState& input = data.input();
+  // An erased character never logs in again; use_ticket reports a login without its slot.
+  const bool is_erased = data.unique_key().empty() && input.login_nonce() == 0;
+  if ((input.ticket() < slot.mapped().ticket && !is_erased) ||
       (slot.mapped().is_used && input.login_nonce() != 0)) {
     state.report({Promise::exact_replay},
                  "the slot of character {} is released while its ticket {} is valid", character,
