@@ -1,0 +1,15 @@
+# The console paid a deleted character
+
+- **Found by** independent model testers of the console and of its connectors.
+- **Symptom.** An order for an account went to its deleted character: by `target`, after a restart of the console, and
+  while its links stalled. With `target`, `character` was ignored.
+- **Cause.** A name meant the first character's key, and the console checked the age of its state only if a lookup
+  failed.
+- **Fix.** One function chooses the character for every parameter, from a recent state, and refuses an ambiguous name.
+  Since a deletion may still follow the choice, the character itself refuses `mint`, a return, and goods from a
+  service's script action.
+- **Test.** `fixed/users/account_name_selects_deleted_character.js`,
+  `fixed/users/restarted_console_pays_deleted_character.js`, `fixed/users/outdated_copy_pays_deleted_character.js`,
+  `fixed/users/invoke_ignores_character_number.js`. `StaffTest.DeletedCharacterGetsNeitherMintedNorReturnedGoods`.
+- **Cost.** In a world with several characters per user, a console that is cut off from every shard refuses commands
+  that name no character number.

@@ -1,0 +1,7 @@
+# A banned or deleted character took a slot
+
+- **Found by** an independent model tester of the clients.
+- **Symptom.** A banned login held a player slot for 10 s, and a deleted character's slot ended another session.
+- **Cause.** Shard 0 granted the slot before the gateway had read the character.
+- **Fix.** Shard 0 checks [the user's row](../user-rows.md) first.
+- **Test.** `fixed/users/banned_login_holds_player_slot.js`, `fixed/users/deleted_character_slot_replaces_session.js`.
