@@ -1,5 +1,7 @@
 #include "operations/console/user_characters.h"
 
+#include <fmt/core.h>
+
 #include "operations/console/api_error.h"
 
 namespace nimbara::console {
