@@ -11,6 +11,9 @@
 namespace nimbara::game {
 namespace {
 
+// Leaves room in the restore for the poses of the largest group.
+constexpr std::size_t max_merged_byte_count = max_transaction_byte_count / 2;
+
 void set_pending_link(Transaction& transaction, ObjectId first, ObjectId second, bool is_pending) {
   for (const auto& [id, other] : {std::pair{first, second}, std::pair{second, first}}) {
     proto::ServerState state = get_server_state(*transaction.get_object(id).data);
@@ -19,23 +22,6 @@ void set_pending_link(Transaction& transaction, ObjectId first, ObjectId second,
     if (is_pending) links.Add(to_number(other));
     transaction.set_state(id, state);
   }
-}
-
-// The restored root has the borrower's section. The lender's changes since `lent`, such as an NPC's
-// next waypoint, replace the fields that the borrower has not changed.
-void merge_server_state(Transaction& transaction, const Object& lent, const Object& locked) {
-  if (locked.data->server_state() == lent.data->server_state()) return;
-  const proto::ServerState original = get_server_state(*lent.data);
-  proto::ServerState lender_state = get_server_state(*locked.data);
-  proto::ServerState merged = get_server_state(*transaction.get_object(lent.id).data);
-  for (int index = 0; index < proto::ServerState::descriptor()->field_count(); ++index) {
-    const std::vector fields{proto::ServerState::descriptor()->field(index)};
-    if (google::protobuf::util::MessageDifferencer().CompareWithFields(original, merged, fields,
-                                                                       fields)) {
-      proto::ServerState::GetReflection()->SwapFields(&merged, &lender_state, fields);
-    }
-  }
-  transaction.set_state(lent.id, merged);
 }
 
 void set_stopped_by_loan(Transaction& transaction, ObjectId id, bool is_stopped) {
@@ -181,22 +167,55 @@ void cancel_link(Transaction& transaction, ObjectId other) {
   set_pending_link(transaction, transaction.get_actor_id(), other, /*is_pending=*/false);
 }
 
-void restore_loan(Transaction& transaction, const proto::Message& message) {
-  const proto::Loan& loan = message.loan();
-  std::vector<Object> locked_roots;
-  for (const proto::Object& root : loan.roots()) {
-    locked_roots.push_back(transaction.get_object(ObjectId{root.id()}));
+void merge_server_state(Transaction& transaction, const LenderChange& change) {
+  const proto::ServerState original = get_server_state(*change.lent.data);
+  proto::ServerState lender_state = get_server_state(*change.locked.data);
+  proto::ServerState merged = get_server_state(*transaction.get_object(change.lent.id).data);
+  for (int index = 0; index < proto::ServerState::descriptor()->field_count(); ++index) {
+    const std::vector fields{proto::ServerState::descriptor()->field(index)};
+    if (google::protobuf::util::MessageDifferencer().CompareWithFields(original, merged, fields,
+                                                                       fields)) {
+      proto::ServerState::GetReflection()->SwapFields(&merged, &lender_state, fields);
+    }
   }
-  const bool was_stopped = std::ranges::any_of(
-      locked_roots, [](const Object& root) { return is_stopped_by_loan(*root.data); });
+  merged.clear_is_stopped_by_loan();
+  // Both states were admitted, and a refusal would lock the group for good.
+  proto::Operation::Update update;
+  update.set_server_state(merged.SerializeAsString());
+  transaction.rearrange_state(change.lent.id, std::move(update));
+}
+
+std::vector<LenderChange> restore_loan(Transaction& transaction, const proto::Message& message) {
+  const proto::Loan& loan = message.loan();
+  std::vector<LenderChange> changes;
+  bool was_stopped = false;
+  for (const proto::Object& root : loan.roots()) {
+    const ObjectId id{root.id()};
+    LenderChange change{get_lent_root(loan, id), transaction.get_object(id)};
+    was_stopped = was_stopped || is_stopped_by_loan(*change.locked.data);
+    if (change.locked.data->server_state() != change.lent.data->server_state())
+      changes.push_back(std::move(change));
+  }
   transaction.consume_message(MessageId{message.id()}, /*is_refused=*/false);
 
-  for (int index = 0; const Object& locked : locked_roots) {
-    const Object lent = get_lent_root(loan, locked.id);
-    merge_server_state(transaction, lent, locked);
-    set_stopped_by_loan(transaction, lent.id, /*is_stopped=*/false);
-    repeat_motion(transaction, lent, from_proto(loan.roots(index++)), was_stopped);
+  // The lender changes other kinds only by postponing their timers, which a takeover may lose too.
+  std::ranges::stable_partition(changes, [](const LenderChange& change) {
+    return get_kind(change.lent) == proto::KIND_PLAYER_CHARACTER || is_npc(get_kind(change.lent));
+  });
+  auto change = changes.begin();
+  for (std::size_t byte_count = 0; change != changes.end() && byte_count < max_merged_byte_count;
+       ++change) {
+    merge_server_state(transaction, *change);
+    byte_count += transaction.get_object(change->lent.id).data->server_state().size();
   }
+  changes.erase(changes.begin(), change);
+
+  for (const proto::Object& root : loan.roots()) {
+    const Object lent = get_lent_root(loan, ObjectId{root.id()});
+    set_stopped_by_loan(transaction, lent.id, /*is_stopped=*/false);
+    repeat_motion(transaction, lent, from_proto(root), was_stopped);
+  }
+  return changes;
 }
 
 }  // namespace nimbara::game

@@ -30,7 +30,18 @@ void complete_link(Transaction& transaction, ObjectId other);
 // Removes a pending link that only the actor has.
 void cancel_link(Transaction& transaction, ObjectId other);
 
+// A root whose server state the lender has changed during the loan, such as an NPC's next waypoint.
+struct LenderChange {
+  Object lent;
+  Object locked;  // Just before the restore.
+};
+
 // Consumes a returned loan, and repeats on the roots what the borrower has done to their poses.
-void restore_loan(Transaction& transaction, const proto::Message& message);
+// Returns the changes that did not fit the transaction; merge each in one of its own, at once.
+[[nodiscard]] std::vector<LenderChange> restore_loan(Transaction& transaction,
+                                                     const proto::Message& message);
+// The restored root has the borrower's section. The lender's changes replace the fields that the
+// borrower has not changed.
+void merge_server_state(Transaction& transaction, const LenderChange& change);
 
 }  // namespace nimbara::game

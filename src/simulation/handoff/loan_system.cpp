@@ -117,10 +117,16 @@ std::vector<PartyPin*> LoanSystem::collect_pins() {
 }
 
 void LoanSystem::restore_group(const proto::Message& message) {
+  std::vector<game::LenderChange> remaining_changes;
   if (!writer_.consume_message(message, [&](game::Transaction& transaction) {
-        game::restore_loan(transaction, message);
+        remaining_changes = game::restore_loan(transaction, message);
       })) {
     return spdlog::error("object {} can't take back loan {}", message.target(), message.id());
+  }
+  for (const game::LenderChange& change : remaining_changes) {
+    writer_.run_transaction(change.lent.id, "merge_loan", [&](game::Transaction& transaction) {
+      game::merge_server_state(transaction, change);
+    });
   }
   for (const proto::Object& root : message.loan().roots()) {
     writer_.index_pending_links(ObjectId{root.id()});
