@@ -91,9 +91,8 @@ std::optional<proto::ShardMessage> ShardLinks::handle_request(ConnectionId conne
   if (!message.has_ping()) return message;
   const ShardId source{message.source_shard()};
   handle_report(source, message.ping());
-  proto::ShardMessage answer;
-  *answer.mutable_pong() = monitor_.make_report(source);
-  send_answer(connection, source, std::move(answer));
+  inbound_links_.try_emplace(connection, InboundLink{source});
+  send_pong(connection, source);
   return std::nullopt;
 }
 
@@ -207,6 +206,23 @@ void ShardLinks::send_ping(ShardLink& destination) {
   send_on_link(destination, std::move(message));
 }
 
+void ShardLinks::send_pong(ConnectionId connection, ShardId source) {
+  proto::ShardMessage answer;
+  *answer.mutable_pong() = monitor_.make_report(source);
+  send_answer(connection, source, std::move(answer));
+}
+
+// On a slow link, the pings wait behind a large import for longer than its sender's timeout.
+void ShardLinks::acknowledge_partial_messages() {
+  std::erase_if(inbound_links_,
+                [&](const auto& entry) { return peers_.find_peer(entry.first) == nullptr; });
+  for (auto& [connection, link] : inbound_links_) {
+    const std::size_t byte_count = environment_.get_partial_byte_count(connection);
+    if (std::exchange(link.partial_byte_count, byte_count) != byte_count && byte_count > 0)
+      send_pong(connection, link.source);
+  }
+}
+
 void ShardLinks::handle_report(ShardId source, const proto::ReachabilityReport& report) {
   monitor_.handle_report(source, report);
   for (const std::uint32_t shard : report.waiting_shards()) {
@@ -224,6 +240,7 @@ void ShardLinks::check_links(Instant now) {
       request_link(ShardId{shard});
     }
   }
+  acknowledge_partial_messages();
   pool_.check_links(now);
   monitor_.check_replicas(pool_.get_layout(), collect_silent_shards());
   for (auto& [shard, link] : pool_.get_links()) send_ping(link);

@@ -68,6 +68,12 @@ class ShardLinks {
   }
 
  private:
+  // A connection that the leader of `source` has dialled.
+  struct InboundLink {
+    ShardId source{};
+    std::size_t partial_byte_count = 0;
+  };
+
   // Returns why the message is invalid, or adopts its world time and returns an empty string.
   [[nodiscard]] std::string parse_message(const std::string& bytes, proto::ShardMessage& message);
   [[nodiscard]] bool precedes_fence(const proto::ShardMessage& message) const;
@@ -75,6 +81,8 @@ class ShardLinks {
   [[nodiscard]] bool is_other_shard(std::uint32_t shard) const;
   void send_on_link(ShardLink& destination, proto::ShardMessage message);
   void send_ping(ShardLink& destination);
+  void send_pong(ConnectionId connection, ShardId source);
+  void acknowledge_partial_messages();
   void handle_report(ShardId source, const proto::ReachabilityReport& report);
   [[nodiscard]] std::vector<ShardId> collect_silent_shards() const;
   void check_links(Instant now);
@@ -86,6 +94,7 @@ class ShardLinks {
   std::vector<ShardId> neighbours_;
   ShardLinkPool<ShardLink> pool_;
   ReachabilityMonitor monitor_;
+  std::map<ConnectionId, InboundLink> inbound_links_;
   std::set<ShardId> leader_changes_;
   std::map<ShardId, std::uint32_t> min_recovery_counts_;
   std::set<ShardId> fenced_shards_;  // By their latest answers.
