@@ -141,6 +141,7 @@ The [manual](../docs) describes the present.
 - [Scripts across owners](script-ownership.md)
 - [A handler call stays in the object that it concerns](handler-calls.md)
 - [Failed handlers](failed-handlers.md)
+- [Handlers that wait](waiting-handlers.md)
 - [A write to an assigned table is saved, or is an error](assigned-tables.md)
 
 ## Operations

@@ -125,7 +125,7 @@
 ---@field cursor? string Continues after the page that returned it.
 
 ---@class OnlinePlayerOptions
----@field channel? string Only its members.
+---@field channel? string Only its members; "*" is everybody.
 ---@field limit? integer From 1 to 100; 20 by default.
 ---@field cursor? string Continues after the page that returned it.
 
@@ -190,8 +190,8 @@ function nimbara.on_zone_leave(zone, handler) end
 
 ---Runs once for each placed or created object of a type, other than an item.
 ---It runs in the step after the object first becomes live; a dormant object's runs when a handler first
----needs it, and a character's before its first on_login. The creating handler does not wait for it, so
----it can overwrite what that handler assigns.
+---needs it or queries its type, and a character's before its first on_login. The creating handler does
+---not wait for it, so it can overwrite what that handler assigns.
 ---@param type string
 ---@param handler fun(object: Object)
 function nimbara.on_create(type, handler) end
@@ -267,8 +267,8 @@ function nimbara.copy_table(source) end
 function nimbara.refuse(reason) end
 
 ---Returns the seconds since 1970.
----The rerun after a query must repeat that query, so the calls before it return the same times again,
----unless those are over 2 s old.
+---The rerun after a query or a key lookup must repeat it, so the calls before it return the same times
+---again, unless those are over 2 s old. That limit doubles whenever one call of a handler reaches it.
 ---@return number
 function nimbara.get_time() end
 
@@ -325,8 +325,7 @@ function nimbara.claim_key(object, key) end
 ---Returns the visible objects within `radius`, nearest first and without `origin`.
 ---Objects of other nodes are as of their last saved step; read `object` for an exact decision. The
 ---first call in an area waits for two round trips to each district within 256 m, and every call waits
----while one of them is silent. The other handlers of the caller's object, apart from actions, wait with
----it.
+---while one of them is silent.
 ---@param origin Object|Position
 ---@param radius number In metres, at most 128.
 ---@param filter? NearbyFilter

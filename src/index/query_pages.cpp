@@ -4,6 +4,7 @@
 
 #include "core/containers.h"
 #include "core/planted_bugs.h"
+#include "index/saved_fields.h"
 
 namespace nimbara {
 namespace {
@@ -21,6 +22,28 @@ bool is_imported(const proto::ShardPage::TransitEntry& transit,
          std::ranges::binary_search(imports.later_imported_groups(), transit.group_sequence());
 }
 
+// After the import, the destination has a later state of the object, or has deleted it.
+bool is_in_transit(const proto::ShardPage::TransitEntry& transit, std::uint32_t source,
+                   std::span<const proto::ShardPage> pages) {
+  return transit.destination_shard() < pages.size() &&
+         !is_imported(transit, get_sequences(pages[transit.destination_shard()], source));
+}
+
+// A lent character logs in, logs out and moves in its own shard, but its loan has everything else.
+void replace_lent_data(std::span<const proto::ShardPage> pages, proto::IndexPage& merged) {
+  for (std::uint32_t source = 0; source < pages.size(); ++source) {
+    for (const proto::ShardPage::TransitEntry& loan : pages[source].loan_entries()) {
+      const auto entry =
+          std::ranges::find(*merged.mutable_entries(), loan.entry().key(), &proto::IndexEntry::key);
+      const bool is_pending = !loan.has_message_sequence();
+      if (entry != merged.mutable_entries()->end() && entry->object().data().borrower() != 0 &&
+          (is_pending || is_in_transit(loan, source, pages))) {
+        *entry->mutable_object()->mutable_data() = loan.entry().object().data();
+      }
+    }
+  }
+}
+
 }  // namespace
 
 proto::IndexEntry make_index_entry(const proto::IndexQuery& query, std::string key,
@@ -31,6 +54,16 @@ proto::IndexEntry make_index_entry(const proto::IndexQuery& query, std::string k
   *entry.mutable_object() = to_proto(object);
   entry.mutable_object()->mutable_data()->clear_input();
   return entry;
+}
+
+std::optional<proto::IndexEntry> make_loan_entry(const proto::IndexQuery& query,
+                                                 const Object& copy) {
+  std::string key = make_online_key(copy.id);
+  if (query.omits_objects() || copy.data->kind() != proto::KIND_PLAYER_CHARACTER ||
+      !is_in_range(query, key)) {
+    return std::nullopt;
+  }
+  return make_index_entry(query, std::move(key), copy);
 }
 
 bool covers_key(const proto::IndexQuery& query, const proto::IndexPage& page,
@@ -94,14 +127,36 @@ proto::IndexPage merge_shard_pages(const proto::IndexQuery& query,
     resident_pages.push_back(&pages[source].page());
     for (const proto::IndexEntry& entry : pages[source].page().entries()) entries.push_back(&entry);
     for (const proto::ShardPage::TransitEntry& transit : pages[source].transit_entries()) {
-      // After the import, the destination has a later state of the object, or has deleted it.
-      if (transit.destination_shard() < pages.size() && !is_bug_planted("query_omits_transit") &&
-          !is_imported(transit, get_sequences(pages[transit.destination_shard()], source))) {
+      if (!transit.awaits_creation() && !is_bug_planted("query_omits_transit") &&
+          is_in_transit(transit, source, pages)) {
         entries.push_back(&transit.entry());
       }
     }
   }
-  return merge_pages(query, resident_pages, std::move(entries));
+  proto::IndexPage merged = merge_pages(query, resident_pages, std::move(entries));
+  replace_lent_data(pages, merged);
+  return merged;
+}
+
+std::set<ObjectId> collect_uninitialized_transits(std::span<const proto::ShardPage> pages) {
+  std::set<ObjectId> ids;
+  for (std::uint32_t source = 0; source < pages.size(); ++source) {
+    for (const proto::ShardPage::TransitEntry& transit : pages[source].transit_entries()) {
+      if (transit.awaits_creation() && is_in_transit(transit, source, pages))
+        ids.insert(read_key_id(transit.entry().key()));
+    }
+  }
+  return ids;
+}
+
+bool has_unready_character(const proto::IndexQuery& query, const proto::IndexPage& page) {
+  return query.has_online_channel() &&
+         std::ranges::any_of(page.entries(), [&](const proto::IndexEntry& entry) {
+           const proto::ObjectData& data = entry.object().data();
+           return (query.character_version() != 0 &&
+                   data.state_version() != query.character_version()) ||
+                  (query.awaits_creation() && !read_is_initialized(data));
+         });
 }
 
 }  // namespace nimbara

@@ -1,6 +1,7 @@
 // Builds the page of a query from the entries of one shard or of several.
 #pragma once
 
+#include <set>
 #include <span>
 
 #include "index/index_key.h"
@@ -9,6 +10,10 @@ namespace nimbara {
 
 [[nodiscard]] proto::IndexEntry make_index_entry(const proto::IndexQuery& query, std::string key,
                                                  const Object& object);
+
+// Returns no value unless `copy`, a root of a loan, may be in the page of an online query.
+[[nodiscard]] std::optional<proto::IndexEntry> make_loan_entry(const proto::IndexQuery& query,
+                                                               const Object& copy);
 
 // Returns whether `page` has every entry of its source up to `key`, in the order of the query.
 [[nodiscard]] bool covers_key(const proto::IndexQuery& query, const proto::IndexPage& page,
@@ -35,12 +40,19 @@ class PageBuilder {
                                            std::span<const proto::IndexPage* const> pages,
                                            std::vector<const proto::IndexEntry*> entries);
 
-// In both, `pages` are by shard. Returns false if an object may have left one shard before that was
-// read, and have reached another only after that was read. `earlier_indexes` has, by shard, a log
-// index that was applied before any of the reads began.
+// In all three, `pages` are by shard. Returns false if an object may have left one shard before
+// that was read, and have reached another only after that was read. `earlier_indexes` has, by
+// shard, a log index that was applied before any of the reads began.
 [[nodiscard]] bool covers_all_transfers(std::span<const proto::ShardPage> pages,
                                         std::span<const std::uint64_t> earlier_indexes);
 [[nodiscard]] proto::IndexPage merge_shard_pages(const proto::IndexQuery& query,
                                                  std::span<const proto::ShardPage> pages);
+// Returns the objects that no shard has, and whose on_create the query awaits.
+[[nodiscard]] std::set<ObjectId> collect_uninitialized_transits(
+    std::span<const proto::ShardPage> pages);
+
+// Returns whether a page of online characters has one that awaits its migration or its on_create.
+[[nodiscard]] bool has_unready_character(const proto::IndexQuery& query,
+                                         const proto::IndexPage& page);
 
 }  // namespace nimbara

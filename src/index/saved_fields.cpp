@@ -40,6 +40,14 @@ std::string_view read_type_name(const proto::ObjectData& data) {
   return find_field(data.public_state(), proto::PublicState::kTypeNameFieldNumber);
 }
 
+bool read_is_initialized(const proto::ObjectData& data) {
+  const std::string_view bytes =
+      find_field(data.server_state(), proto::ServerState::kScriptFieldNumber);
+  proto::ScriptState state;
+  return state.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
+         state.is_initialized();
+}
+
 proto::Value read_saved_field(const proto::ObjectData& data, const proto::FieldDefinition& field) {
   // The owner of a woken object adopts the undeclared values that an edit has declared since.
   const std::pair<std::string_view, int> lists[] = {

@@ -10,6 +10,9 @@ namespace nimbara {
 // As game::get_type_name. The result refers to `data`.
 [[nodiscard]] std::string_view read_type_name(const proto::ObjectData& data);
 
+// As ScriptState.is_initialized.
+[[nodiscard]] bool read_is_initialized(const proto::ObjectData& data);
+
 // Returns the value that a script reads once the object is awake, unless it needs a migration.
 [[nodiscard]] proto::Value read_saved_field(const proto::ObjectData& data,
                                             const proto::FieldDefinition& field);

@@ -73,7 +73,17 @@ class Transaction {
   void roll_back(Savepoint savepoint);
   // No id that has been assigned so far is assigned again after a rollback.
   void reserve_used_ids() { reserved_counter_ = get_last_counter(); }
+  // New ids get higher counters than `counter`. Call it before the first operation.
+  void skip_ids(std::uint32_t counter) { reserved_counter_ = counter; }
   [[nodiscard]] std::uint32_t get_last_counter() const;
+  // Returns whether the transaction has assigned an id, and whether it may have assigned `id`.
+  [[nodiscard]] bool has_new_ids() const {
+    return editor_->get_last_counter() > writer_.last_counter;
+  }
+  [[nodiscard]] bool is_new_id(ObjectId id) const {
+    return id > make_object_id(writer_.shard, writer_.session, writer_.last_counter) &&
+           id <= make_object_id(writer_.shard, writer_.session, get_last_counter());
+  }
 
   // Runs `rule`. If it throws Refusal, undoes the whole transaction and returns the code.
   template <typename Rule>

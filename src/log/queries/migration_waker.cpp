@@ -5,8 +5,11 @@ namespace {
 
 constexpr int max_slice_key_count = 64;
 constexpr Duration slice_interval = 20ms;
-// An object whose migration has failed is woken again in the next pass.
-constexpr Duration pass_interval = 5s;
+// A pass misses an object that becomes dormant later, or that has no partition yet.
+constexpr Duration pass_interval = 100ms;
+// A woken object may become dormant again because its node or its migration has failed. The
+// interval between its wakes doubles.
+constexpr Duration max_retry_interval = 5s;
 // A slice waits while the log has this many unapplied records.
 constexpr std::size_t max_unapplied_record_count = 256;
 
@@ -15,17 +18,23 @@ constexpr std::size_t max_unapplied_record_count = 256;
 Instant MigrationWaker::poll(Instant now) {
   if (authority_.get_state().indexes.get_indexes().empty()) return Instant::max();
   const std::uint64_t version = authority_.get_metadata().definition->version();
-  if (std::exchange(definition_version_, version) == version && now < next_slice_time_)
-    return next_slice_time_;
+  const bool has_changed = std::exchange(definition_version_, version) != version;
+  if (!has_changed && now < next_slice_time_) return next_slice_time_;
+  if (has_changed || now >= next_prune_time_) {
+    next_prune_time_ = now + max_retry_interval;
+    boost::unordered::erase_if(retries_, [&](const auto& entry) {
+      return has_changed || now >= entry.second.time + max_retry_interval;
+    });
+  }
   next_slice_time_ = now + slice_interval;
-  if (proposer_.get_unapplied_record_count() < max_unapplied_record_count && !continue_pass()) {
+  if (proposer_.get_unapplied_record_count() < max_unapplied_record_count && !continue_pass(now)) {
     next_keys_.clear();
     if (authority_.get_state().indexes.is_complete()) next_slice_time_ = now + pass_interval;
   }
   return next_slice_time_;
 }
 
-bool MigrationWaker::continue_pass() {
+bool MigrationWaker::continue_pass(Instant now) {
   std::vector<ObjectId> ids;
   for (const auto& [encoding, index] : authority_.get_state().indexes.get_indexes()) {
     if (!index.is_complete || !ids.empty()) continue;
@@ -38,7 +47,13 @@ bool MigrationWaker::continue_pass() {
                             return ids.size() < max_slice_key_count;
                           });
   }
-  for (const ObjectId id : ids) waker_.wake_if_dormant(authority_.get_store().get(id));
+  for (const ObjectId id : ids) {
+    const auto former = retries_.find(id);
+    const Retry retry = former == retries_.end() ? Retry{} : former->second;
+    if (now < retry.time || !waker_.wake_if_dormant(authority_.get_store().get(id))) continue;
+    const Duration interval = std::clamp(2 * retry.interval, pass_interval, max_retry_interval);
+    retries_[id] = {now + interval, interval};
+  }
   return !ids.empty();
 }
 

@@ -13,14 +13,21 @@ class MigrationWaker {
   [[nodiscard]] Instant poll(Instant now);
 
  private:
+  struct Retry {
+    Instant time;
+    Duration interval{};
+  };
+
   // Returns false if the pass has no further key.
-  bool continue_pass();
+  bool continue_pass(Instant now);
 
   const Authority& authority_;
   DormantWaker& waker_;
   const RecordProposer& proposer_;
   // The position of the pass over the outdated keys. Each index of a type has the same ones.
   std::map<std::string, std::string> next_keys_;  // By type name.
+  HashMap<ObjectId, Retry> retries_;              // By recently woken object.
+  Instant next_prune_time_;
   std::uint64_t definition_version_ = 0;
   Instant next_slice_time_;
 };

@@ -4,26 +4,29 @@
 
 #include "log/peers/shard_links.h"
 #include "log/pipeline/session_table.h"
-#include "log/queries/shard_reader.h"
+#include "log/queries/read_queue.h"
 
 namespace nimbara::shard {
 
-// Lives for one leadership. Nodes repeat a request until it is answered, so any step may drop it.
+// Lives for one leadership. It answers each request of an attached node once, if only as unready.
+// The nodes limit their requests in flight, and so the size of the replies.
 class QueryService {
  public:
   QueryService(Environment& environment, const Authority& authority, SessionTable& sessions,
-               ShardLinks& links, RecordProposer& proposer)
+               ShardLinks& links, DormantWaker& waker, RecordProposer& proposer)
       : environment_(environment),
         authority_(authority),
         sessions_(sessions),
         links_(links),
-        proposer_(proposer) {}
+        reads_(authority, waker, proposer) {}
 
   void handle_node_request(SessionId session, const std::string& bytes);
   // `connection` is one that the leader of `source` has dialled.
   void handle_shard_request(ConnectionId connection, ShardId source, const std::string& bytes);
   void handle_shard_page(ShardId source, const std::string& bytes);
-  void handle_applied(const ApplyResult& result);
+  // The requests that were sent to `shard` may be lost.
+  void restart_destination(ShardId shard);
+  void handle_applied(const ApplyResult& result) { reads_.handle_applied(result); }
   [[nodiscard]] Instant poll(Instant now);
 
  private:
@@ -33,51 +36,34 @@ class QueryService {
   struct Round {
     RequestKey request_key;
     proto::IndexQuery query;
-    Instant expiry_time;
-    bool has_queued_read = false;
+    Instant start_time;  // That of the request's first round.
+    // The uninitialized objects that every round of the request has found in transit.
+    std::optional<std::set<ObjectId>> awaited_ids;
     // By shard:
     std::vector<proto::ShardPage> pages;
+    std::vector<Instant> request_times;          // From when its page is to be requested.
     std::vector<std::uint64_t> earlier_indexes;  // The log_index of the previous round.
-  };
-
-  // A read waits for a record that is proposed after its arrival. That record follows the writes of
-  // the requester's session, and its commit proves that no later leader had saved anything.
-  struct QueuedRead {
-    std::uint64_t due_record_count = 0;
-    ShardId source{};
-    ConnectionId connection{};  // Unless `source` is this shard.
-    proto::IndexRequest request;
   };
 
   [[nodiscard]] ShardId get_own_shard() const {
     return ShardId{authority_.get_metadata().definition->shard()};
   }
-  [[nodiscard]] std::uint64_t get_proposed_record_count() const {
-    return applied_record_count_ + proposer_.get_unapplied_record_count();
-  }
   void start_round(Round round);
-  void request_missing_pages(std::uint64_t round_number);
-  // Returns false if the queue is full.
-  bool queue_read(ShardId source, ConnectionId connection, proto::IndexRequest request);
-  // Returns the number of entries that it has read.
-  int answer_read(const QueuedRead& read, Instant now);
+  void request_missing_pages(std::uint64_t round_number, Round& round);
   void add_page(ShardId source, proto::ShardPage page);
-  void erase_expired_rounds(Instant now);
+  void finish_round(Round round);
+  // Without a page the reply is unready.
+  void send_reply(const RequestKey& key, std::optional<proto::IndexPage> page);
 
   Environment& environment_;
   const Authority& authority_;
   SessionTable& sessions_;
   ShardLinks& links_;
-  RecordProposer& proposer_;
-  ShardReader reader_{authority_};
+  ReadQueue reads_;
   std::map<std::uint64_t, Round> rounds_;  // By number, which is that of their requests.
-  std::map<RequestKey, std::uint64_t> round_numbers_;
+  std::set<RequestKey> request_keys_;      // Those of rounds_.
   std::uint64_t last_round_number_ = 0;
-  std::deque<QueuedRead> reads_;
-  std::uint64_t applied_record_count_ = 0;
-  Instant poll_time_ = environment_.get_time();
-  Instant next_barrier_time_;
-  Instant next_expiry_check_time_;
+  Instant next_check_time_;
 };
 
 }  // namespace nimbara::shard

@@ -1,6 +1,8 @@
 #include "log/queries/shard_reader.h"
 
 #include "core/planted_bugs.h"
+#include "index/saved_fields.h"
+#include "protocol/codec/districts.h"
 
 namespace nimbara::shard {
 
@@ -10,22 +12,42 @@ void ShardReader::handle_applied(const ApplyResult& result, Instant now) {
 }
 
 proto::ShardPage ShardReader::read_page(const proto::IndexQuery& query, Instant now) {
+  if (query.has_unique_key()) return read_key_owner(query.unique_key());
   proto::ShardPage reply;
   if (query.has_schema()) {
     const IndexSet::Index* index = authority_.get_state().indexes.find_index(query.schema());
     if (index == nullptr || !index->is_ready()) return reply;
     reply.set_is_ready(true);
     *reply.mutable_page() = read_entries(query, index->keys);
-    if (!is_bug_planted("query_omits_loans")) merge_loans(query, reply);
   } else {
     if (!online_) online_.emplace(authority_);
     reply.set_is_ready(true);
     if (const PagedMap* keys = online_->find_keys(query.online_channel()))
       *reply.mutable_page() = read_entries(query, *keys);
   }
+  if (!is_bug_planted("query_omits_loans")) merge_loans(query, reply);
   if (!transit_) transit_.emplace(authority_.get_metadata(), now);
   transit_->describe_transfers(query, reply);
   if (!reply.is_ready()) reply.Clear();
+  return reply;
+}
+
+proto::ShardPage ShardReader::read_key_owner(const std::string& key) const {
+  const ShardMetadata& metadata = authority_.get_metadata();
+  proto::ShardPage reply;
+  reply.set_is_ready(true);
+  reply.set_log_index(to_number(metadata.index));
+  const auto add_id = [&](ObjectId id) {
+    if (id != ObjectId{}) reply.mutable_page()->add_entries()->set_key(make_online_key(id));
+  };
+  if (ShardId{metadata.definition->shard()} == directory_shard) {
+    add_id(authority_.find_key_owner(key));
+    return reply;
+  }
+  for (const auto& [position, forwarded] : metadata.transfers.forwarded_messages) {
+    const proto::KeyClaimNotice& notice = forwarded->key_claim();
+    add_id(ObjectId{notice.releases_key() ? notice.object() : forwarded->deleted_object()});
+  }
   return reply;
 }
 
@@ -34,9 +56,10 @@ proto::IndexPage ShardReader::read_entries(const proto::IndexQuery& query,
   PageBuilder builder(query);
   keys.visit_keys(
       query.start_key(), query.end_key(), query.is_descending(), [&](const std::string& key) {
-        return builder.add_entry([&] {
-          return make_index_entry(query, key, authority_.get_store().get(read_key_id(key)));
-        });
+        const Object& object = authority_.get_store().get(read_key_id(key));
+        if (query.has_schema() && query.awaits_creation() && !read_is_initialized(*object.data))
+          return true;
+        return builder.add_entry([&] { return make_index_entry(query, key, object); });
       });
   return builder.take_page();
 }
@@ -48,6 +71,11 @@ void ShardReader::merge_loans(const proto::IndexQuery& query, proto::ShardPage& 
     const std::shared_ptr<const proto::Message>& message = messages.get_messages().at(id);
     for (const proto::Object& copy : message->loan().roots()) {
       const Object root = from_proto(copy, {message, &copy.data()});
+      if (!query.has_schema()) {
+        if (std::optional<proto::IndexEntry> entry = make_loan_entry(query, root))
+          *reply.add_loan_entries()->mutable_entry() = std::move(*entry);
+        continue;
+      }
       std::optional<std::string> key = make_index_key(query.schema(), root);
       if (key && key->starts_with(outdated_key_prefix)) reply.set_is_ready(false);
       if (key && is_in_range(query, *key))

@@ -1,5 +1,7 @@
 #include "log/queries/transit_table.h"
 
+#include "index/saved_fields.h"
+
 namespace nimbara::shard {
 namespace {
 
@@ -57,20 +59,42 @@ void TransitTable::describe_transfers(const proto::IndexQuery& query,
     (*reply.add_forgotten_sequences() = destination.forgotten_sequences)
         .set_shard(to_number(shard));
     for (const Transfer& transfer : destination.transfers) {
-      // A lent character logs in and out in its own shard.
-      if (!transfer.group_key && !query.has_schema()) continue;
       for (const Object& root : transfer.roots) {
-        std::optional<std::string> key = make_query_key(query, root);
-        if (key && key->starts_with(outdated_key_prefix)) reply.set_is_ready(false);
-        if (!key || !is_in_range(query, *key) || !covers_key(query, reply.page(), *key)) continue;
-        proto::ShardPage::TransitEntry& transit = *reply.add_transit_entries();
-        *transit.mutable_entry() = make_index_entry(query, std::move(*key), root);
-        transit.set_destination_shard(to_number(shard));
-        transfer.group_key ? transit.set_group_sequence(transfer.sequence)
-                           : transit.set_message_sequence(transfer.sequence);
+        std::optional<proto::ShardPage::TransitEntry> transit =
+            describe_root(query, transfer, root, reply);
+        if (!transit) continue;
+        transit->set_destination_shard(to_number(shard));
+        transfer.group_key ? transit->set_group_sequence(transfer.sequence)
+                           : transit->set_message_sequence(transfer.sequence);
+        const bool is_online_loan = !transfer.group_key && query.has_online_channel();
+        *(is_online_loan ? reply.add_loan_entries() : reply.add_transit_entries()) =
+            std::move(*transit);
       }
     }
   }
+}
+
+std::optional<proto::ShardPage::TransitEntry> TransitTable::describe_root(
+    const proto::IndexQuery& query, const Transfer& transfer, const Object& root,
+    proto::ShardPage& reply) {
+  proto::ShardPage::TransitEntry transit;
+  if (!transfer.group_key && query.has_online_channel()) {
+    std::optional<proto::IndexEntry> entry = make_loan_entry(query, root);
+    if (!entry) return std::nullopt;
+    *transit.mutable_entry() = std::move(*entry);
+    return transit;
+  }
+  std::optional<std::string> key = make_query_key(query, root);
+  if (!key) return std::nullopt;
+  if (key->starts_with(outdated_key_prefix)) reply.set_is_ready(false);
+  if (query.has_schema() && query.awaits_creation() && !read_is_initialized(*root.data)) {
+    transit.set_awaits_creation(true);
+    transit.mutable_entry()->set_key(std::move(*key));
+    return transit;
+  }
+  if (!is_in_range(query, *key) || !covers_key(query, reply.page(), *key)) return std::nullopt;
+  *transit.mutable_entry() = make_index_entry(query, std::move(*key), root);
+  return transit;
 }
 
 void TransitTable::add_group(const SealedGroupKey& key, Instant now) {

@@ -34,6 +34,10 @@ class TransitTable {
     proto::ShardSequences forgotten_sequences;
   };
 
+  // Omits the route. It clears reply.is_ready if the root awaits a migration.
+  [[nodiscard]] static std::optional<proto::ShardPage::TransitEntry> describe_root(
+      const proto::IndexQuery& query, const Transfer& transfer, const Object& root,
+      proto::ShardPage& reply);
   void add_group(const SealedGroupKey& key, Instant now);
   void add_message(const ForwardedMessageKey& key, Instant now);
   [[nodiscard]] bool is_released(ShardId destination, const Transfer& transfer) const;

@@ -28,7 +28,7 @@ DistrictService::DistrictService(Environment& environment, const Authority& auth
       relay_(authority, events, links_),
       world_fields_(authority, peers, sessions, links_, proposer),
       imports_(authority, peers, links_, proposer),
-      queries_(environment, authority, sessions, links_, proposer),
+      queries_(environment, authority, sessions, links_, waker, proposer),
       filler_(authority, proposer),
       migrations_(authority, waker, proposer) {}
 
@@ -67,6 +67,7 @@ void DistrictService::handle_link_message(ConnectionId connection, std::string_v
   for (const ShardId shard : links_.take_leader_changes()) {
     outbox_.restart_destination(shard);
     relay_.restart_destination(shard);
+    queries_.restart_destination(shard);
     if (shard == directory_shard) pool_.schedule_report();
   }
   if (!answer) return;

@@ -88,8 +88,11 @@ const proto::FieldDefinition& read_world_field_name(lua_State* state, Invocation
 }
 
 int get_world_field(lua_State* state, Invocation& invocation) {
-  push_value(state, game::get_world_field(invocation.get_transaction(),
-                                          read_world_field_name(state, invocation)));
+  const proto::FieldDefinition& field = read_world_field_name(state, invocation);
+  const auto value = invocation.hold_input<proto::Value>(
+      field.name(), [&] { return game::get_world_field(invocation.get_transaction(), field); });
+  invocation.get_digest().add_bytes(value.SerializeAsString());
+  push_value(state, value);
   return 1;
 }
 
@@ -101,7 +104,9 @@ int set_world_field(lua_State* state, Invocation& invocation) {
 }
 
 int get_time(lua_State* state, Invocation& invocation) {
-  lua_pushnumber(state, to_seconds(invocation.get_host().get_wall_time().time_since_epoch()));
+  const auto time =
+      invocation.hold_input<WallTime>("", [&] { return invocation.get_host().get_wall_time(); });
+  lua_pushnumber(state, to_seconds(time.time_since_epoch()));
   return 1;
 }
 

@@ -35,8 +35,9 @@ int get_object(lua_State* state, Invocation& /*invocation*/) {
 
 int find_by_key(lua_State* state, Invocation& invocation) {
   Sandbox::get(state).consume_instructions(key_lookup_cost);
+  const std::string key = read_name(state, 1);
   const std::optional<ObjectId> owner =
-      invocation.get_host().request_key_owner(read_name(state, 1));
+      invocation.get_host().request_key_owner(key, invocation.start_query(key));
   if (!owner) invocation.wait_for_rerun();
   const game::Transaction& transaction = invocation.get_transaction();
   const auto& operations = transaction.get_record().operations();

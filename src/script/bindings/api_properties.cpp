@@ -80,8 +80,8 @@ bool push_property(lua_State* state, const ObjectStore& store, const Object& obj
     const std::string type_name = game::get_type_name(object);
     type_name.empty() ? lua_pushnil(state) : push_string(state, type_name);
   } else if (name == "position") {
-    Invocation::get(state).get_transaction().record_pose_read(object.id);
-    object.has_pose ? push_position(state, object.pose) : lua_pushnil(state);
+    object.has_pose ? push_position(state, Invocation::get(state).read_root_pose(object))
+                    : lua_pushnil(state);
   } else if (name == "quantity") {
     lua_pushinteger(state, object.is_root() ? 0 : game::get_unit_count(object));
   } else if (name == "holder") {
@@ -126,6 +126,7 @@ int get_property(lua_State* state, Invocation& invocation) {
         state,
         fmt::format("an Object has no property '{0}'; a custom field is `fields.{0}`", name));
   }
+  invocation.get_digest().add_lua_elements(state, -1);
   return 1;
 }
 

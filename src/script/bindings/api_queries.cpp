@@ -6,6 +6,7 @@
 #include "index/saved_fields.h"
 #include "protocol/codec/accounts.h"
 #include "protocol/codec/conversions.h"
+#include "protocol/codec/field_values.h"
 #include "script/bindings/api.h"
 #include "script/bindings/query_options.h"
 
@@ -42,7 +43,7 @@ proto::IndexPage fetch_page(lua_State* state, Invocation& invocation,
       changed_entries.push_back(make_index_entry(query, std::move(*key), *object));
   }
   const proto::IndexPage* saved_page =
-      invocation.get_host().request_page(transaction.get_record().handler(), saved_query);
+      invocation.get_host().request_page(saved_query, invocation.start_query(query.start_key()));
   if (saved_page == nullptr) invocation.wait_for_rerun();
 
   std::vector<const proto::IndexEntry*> entries;
@@ -113,11 +114,18 @@ int query_index(lua_State* state, Invocation& invocation) {
   const auto index = std::ranges::find(type->indexes(), index_name, &proto::IndexDefinition::name);
   if (index == type->indexes().end())
     raise_error(state, fmt::format("type '{}' has no index '{}'", type_name, index_name));
-  return push_page(state, invocation, read_index_query(state, 3, make_index_schema(*type, *index)));
+  proto::IndexQuery query = read_index_query(state, 3, make_index_schema(*type, *index));
+  query.set_awaits_creation(invocation.must_await_creation(type_name));
+  return push_page(state, invocation, query);
 }
 
 int list_online_players(lua_State* state, Invocation& invocation) {
-  return push_page(state, invocation, read_online_query(state, 1));
+  const std::string type_name(character_type_name);
+  proto::IndexQuery query = read_online_query(state, 1);
+  query.set_awaits_creation(invocation.must_await_creation(type_name));
+  if (const auto* type = invocation.get_transaction().get_content().find_type(type_name))
+    query.set_character_version(type->version());
+  return push_page(state, invocation, query);
 }
 
 int send_channel_message(lua_State* state, Invocation& invocation) {
@@ -152,6 +160,7 @@ int list_recent_transfers(lua_State* state, Invocation& invocation) {
   lua_createtable(state, count, 0);
   for (int number = 1; number <= count; ++number) {
     const proto::BalanceChange& change = saved.recent_transfers(saved_count - number);
+    invocation.get_digest().add_bytes(change.SerializeAsString());
     lua_createtable(state, 0, 4);
     lua_pushnumber(state, to_seconds(std::chrono::microseconds(change.wall_time_us())));
     lua_setfield(state, -2, "time");

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
 #include <set>
 
 #include "game/actions/privileged_actions.h"
@@ -95,22 +96,50 @@ int set_route(lua_State* state, Invocation& invocation) {
   return 0;
 }
 
-// Nearest first. The partition's own objects are newer than their ghosts.
-std::vector<Object> collect_nearby(const game::Transaction& transaction, const ObjectStore& ghosts,
-                                   const Pose& center, double radius_m) {
-  const ObjectStore& store = transaction.get_store();
-  const auto is_near = [&](const Object& object) {
-    return (object.layers & proto::LAYER_FINE) != 0 &&
-           get_distance_m(center, object.pose) <= radius_m;
+bool is_near(const Object& object, const Pose& center, double radius_m) {
+  return (object.layers & proto::LAYER_FINE) != 0 &&
+         get_distance_m(center, object.pose) <= radius_m;
+}
+
+// Omits the objects that the handler has created. The partition's own objects are newer than their
+// ghosts.
+std::vector<Object> copy_nearby_objects(Invocation& invocation, const Pose& center,
+                                        double radius_m) {
+  const ObjectStore* ghosts = invocation.get_host().request_ghosts(center, to_quanta(radius_m));
+  if (ghosts == nullptr) invocation.wait_for_rerun();
+  const ObjectStore& store = invocation.get_transaction().get_store();
+  const auto is_listed = [&](const Object& object) {
+    return is_near(object, center, radius_m) && !invocation.get_transaction().is_new_id(object.id);
   };
   std::vector<Object> objects;
-  std::ranges::copy_if(store.get_elements(), std::back_inserter(objects), is_near);
-  const auto& touched_objects = transaction.get_editor().get_touched_objects();
+  std::ranges::copy_if(store.get_elements(), std::back_inserter(objects), is_listed);
   std::ranges::copy_if(
-      ghosts.get_elements(), std::back_inserter(objects), [&](const Object& ghost) {
-        return is_near(ghost) && store.find(ghost.id) == nullptr &&
-               std::ranges::count(touched_objects, ghost.id, &TouchedObject::id) == 0;
-      });
+      ghosts->get_elements(), std::back_inserter(objects),
+      [&](const Object& ghost) { return is_listed(ghost) && store.find(ghost.id) == nullptr; });
+  return objects;
+}
+
+// Nearest first.
+std::vector<Object> collect_nearby(Invocation& invocation, const Pose& center, double radius_m) {
+  ReadDigest& digest = invocation.get_digest();
+  digest.add_pose(center);
+  digest.add_number(std::bit_cast<std::uint64_t>(radius_m));
+  auto objects = invocation.hold_input<std::vector<Object>>(
+      "", [&] { return copy_nearby_objects(invocation, center, radius_m); });
+  for (const Object& object : objects) {
+    digest.add_number(to_number(object.id));
+    digest.add_pose(object.pose);
+    digest.add_bytes(object.data->public_state());
+  }
+  const game::Transaction& transaction = invocation.get_transaction();
+  const auto& touched_objects = transaction.get_editor().get_touched_objects();
+  std::erase_if(objects, [&](const Object& object) {
+    return std::ranges::count(touched_objects, object.id, &TouchedObject::id) > 0;
+  });
+  for (const TouchedObject& touched : touched_objects) {
+    const Object* object = transaction.get_store().find(touched.id);
+    if (object != nullptr && is_near(*object, center, radius_m)) objects.push_back(*object);
+  }
   std::ranges::sort(objects, {}, [&](const Object& object) {
     return std::pair{get_distance_m(center, object.pose), object.id};
   });
@@ -157,13 +186,11 @@ int find_nearby(lua_State* state, Invocation& invocation) {
   const std::string_view type_name = luaL_optstring(state, filter + 1, "");
   if (!kind.empty() && parse_kind(kind) == proto::KIND_UNKNOWN)
     raise_error(state, fmt::format("'{}' is not a kind", kind));
-  const ObjectStore* ghosts = invocation.get_host().request_ghosts(center, to_quanta(radius_m));
-  if (ghosts == nullptr) invocation.wait_for_rerun();
+  const std::vector<Object> objects = collect_nearby(invocation, center, radius_m);
 
   game::Transaction& transaction = invocation.get_transaction();
   lua_newtable(state);
-  for (lua_Integer count = 0;
-       const Object& object : collect_nearby(transaction, *ghosts, center, radius_m)) {
+  for (lua_Integer count = 0; const Object& object : objects) {
     if (object.id == origin || (!kind.empty() && get_kind_name(game::get_kind(object)) != kind) ||
         (!type_name.empty() && game::get_type_name(object) != type_name)) {
       continue;
@@ -197,8 +224,7 @@ Pose read_pose(lua_State* state, int index) {
     const Object root =
         invocation.get_transaction().get_store().get_root(invocation.read_object(index));
     game::require(root.has_pose, proto::RESULT_WRONG_KIND);
-    invocation.get_transaction().record_pose_read(root.id);
-    return root.pose;
+    return invocation.read_root_pose(root);
   }
   if (!lua_istable(state, index))
     raise_error(state, "a position must be an Object, or a table with x and y");

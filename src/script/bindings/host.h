@@ -2,14 +2,27 @@
 // handler is then undone, and run again when the answer has arrived.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
+#include <variant>
+#include <vector>
 
 #include "core/time.h"
 #include "objects/object_store.h"
 #include "protocol/index.pb.h"
 
 namespace nimbara::script {
+
+// What a run has done before a query. An answer is valid only for a run with the same `digest`,
+// since any other has read something that may be newer than that answer.
+struct RunPrefix {
+  std::uint64_t digest = 0;  // As ReadDigest::get_value.
+  bool has_new_ids = false;
+};
+
+// An input that changes by itself: the time, a pose, a world field or the result of a search.
+using HeldValue = std::variant<WallTime, Pose, proto::Value, std::vector<Object>>;
 
 class Host {
  public:
@@ -20,10 +33,11 @@ class Host {
   // Returns false if the log has answered that `id` is not a root.
   [[nodiscard]] virtual bool request_object(ObjectId id) = 0;
   // Returns id 0 for a free key.
-  [[nodiscard]] virtual std::optional<ObjectId> request_key_owner(const std::string& key) = 0;
-  // `handler` is Transaction.handler. Returns nullptr until the page has arrived.
-  [[nodiscard]] virtual const proto::IndexPage* request_page(const std::string& handler,
-                                                             const proto::IndexQuery& query) = 0;
+  [[nodiscard]] virtual std::optional<ObjectId> request_key_owner(const std::string& key,
+                                                                  const RunPrefix& prefix) = 0;
+  // Returns nullptr until the page has arrived.
+  [[nodiscard]] virtual const proto::IndexPage* request_page(const proto::IndexQuery& query,
+                                                             const RunPrefix& prefix) = 0;
   // Returns saved copies of at least the visible objects within `radius`, or nullptr.
   [[nodiscard]] virtual const ObjectStore* request_ghosts(const Pose& center,
                                                           std::int32_t radius) = 0;
@@ -36,6 +50,14 @@ class Host {
   [[nodiscard]] virtual WallTime get_wall_time() = 0;
   // Equal for the reruns of a handler, so that it asks for the same objects again.
   [[nodiscard]] virtual std::uint64_t get_random_seed() = 0;
+  // Returns the result of `read`, or the value that an earlier run got for the same `key` before a
+  // query. The key identifies the input and everything that the run has read before it.
+  [[nodiscard]] virtual HeldValue hold_input(std::uint64_t /*key*/,
+                                             const std::function<HeldValue()>& read) {
+    return read();
+  }
+  // Changes whenever the root's pose changes other than by its movement.
+  [[nodiscard]] virtual std::uint64_t get_pose_version(ObjectId /*root*/) const { return 0; }
 };
 
 }  // namespace nimbara::script

@@ -59,6 +59,7 @@ int Invocation::call_guarded(const std::function<int()>& function) {
     return result_count;
   } catch (const game::Refusal& refusal) {
     result.set_code(refusal.code);
+    digest_.add_number(refusal.code);
     if (refusal.code == proto::RESULT_LIMIT_EXCEEDED) {
       proto::Value message;
       message.set_text(sandbox_.add_position(refusal.cause.empty() ? "the change exceeds a limit"
@@ -105,6 +106,20 @@ std::uint64_t Invocation::draw_random_number() {
 void Invocation::save_script_state(ObjectId root, proto::ScriptState state) {
   raise_definition_version(state, definition_version_);
   set_script_state(transaction_, root, std::move(state));
+}
+
+RunPrefix Invocation::start_query(std::string_view request) {
+  digest_.add_bytes(request);
+  return {digest_.get_value(), transaction_.has_new_ids()};
+}
+
+Pose Invocation::read_root_pose(const Object& root) {
+  transaction_.record_pose_read(root.id);
+  digest_.add_number(transaction_.is_new_id(root.id) ? 0 : to_number(root.id));
+  digest_.add_number(host_->get_pose_version(root.id));
+  const auto pose = hold_input<Pose>("", [&] { return root.pose; });
+  digest_.add_pose(pose);
+  return pose;
 }
 
 void Invocation::require_writable(ObjectId id) {
@@ -172,6 +187,7 @@ void Invocation::attempt_call(const std::function<bool()>& call) {
   const BoundTables::Savepoint table_savepoint = bound_tables_.create_savepoint();
   const std::size_t assignment_count = assignment_log_.get_size();
   if (!call()) {
+    digest_.add_bytes("failure");
     assignment_log_.truncate_to(assignment_count);
     roll_back(savepoint);
     bound_tables_.roll_back(table_savepoint);

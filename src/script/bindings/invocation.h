@@ -8,6 +8,7 @@
 #include "script/bindings/bound_tables.h"
 #include "script/bindings/handler_table.h"
 #include "script/bindings/host.h"
+#include "script/bindings/read_digest.h"
 #include "script/bindings/saved_state.h"
 #include "script/bindings/values.h"
 
@@ -39,6 +40,27 @@ class Invocation {
   [[nodiscard]] std::uint64_t get_definition_version() const { return definition_version_; }
   // Saves the state of a root that this handler has given work, which earlier scripts leave alone.
   void save_script_state(ObjectId root, proto::ScriptState state);
+
+  // `bind` adds each result to it. A function that returns a table adds that table's source.
+  [[nodiscard]] ReadDigest& get_digest() { return digest_; }
+  // `request` identifies the query, so that no later one shares its answer.
+  [[nodiscard]] RunPrefix start_query(std::string_view request);
+  // As Host::hold_input. `name` distinguishes the inputs of one type.
+  template <typename Value>
+  [[nodiscard]] Value hold_input(std::string_view name, const std::function<HeldValue()>& read) {
+    digest_.add_bytes(name);
+    digest_.add_number(HeldValue(std::in_place_type<Value>).index());
+    return std::get<Value>(host_->hold_input(digest_.get_value(), read));
+  }
+  // Returns the pose that the script sees. Built-in rules use the present one.
+  [[nodiscard]] Pose read_root_pose(const Object& root);
+
+  // The queries of an on_create wait for no other, because those waits could form cycles.
+  void mark_as_creation() { is_creation_ = true; }
+  // Returns IndexQuery.awaits_creation for a query of the type.
+  [[nodiscard]] bool must_await_creation(const std::string& type_name) const {
+    return !is_creation_ && !handlers_.find(HandlerType::create, type_name).empty();
+  }
 
   // From now on, require_writable fails while the actor has a kept on_create.
   void protect_initialization() { is_initialization_protected_ = true; }
@@ -96,8 +118,10 @@ class Invocation {
   Host* host_;
   std::uint64_t definition_version_;
   std::optional<std::uint64_t> random_state_;
+  ReadDigest digest_{transaction_};
   bool must_rerun_ = false;
   bool is_migrating_ = false;
+  bool is_creation_ = false;
   bool is_initialization_protected_ = false;
   bool has_met_kept_create_call_ = false;
   std::vector<ObjectId> parties_;
@@ -111,7 +135,10 @@ class Invocation {
 template <int (*Function)(lua_State*, Invocation&)>
 int bind(lua_State* state) {
   Invocation& invocation = Invocation::get(state);
-  return invocation.call_guarded([&] { return Function(state, invocation); });
+  const int result_count = invocation.call_guarded([&] { return Function(state, invocation); });
+  for (int index = -result_count; index < 0; ++index)
+    invocation.get_digest().add_lua_value(state, index);
+  return result_count;
 }
 
 }  // namespace nimbara::script

@@ -19,6 +19,7 @@ void Invocation::push_field(ObjectId id, const std::string& name) {
   proto::Value value = game::get_field(*transaction_.get_object(id).data, field);
   push_value(state_, value);
   if (!lua_istable(state_, -1)) return;
+  digest_.add_bytes(value.SerializeAsString());
   bound_tables_.bind_first_read({id, &field}, std::move(value));
 }
 

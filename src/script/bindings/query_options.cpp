@@ -6,6 +6,7 @@
 
 #include "game/transaction/transaction.h"
 #include "index/index_key.h"
+#include "protocol/codec/event_window.h"
 #include "script/bindings/values.h"
 #include "script/sandbox/freezing.h"
 
@@ -124,7 +125,7 @@ proto::IndexQuery read_online_query(lua_State* state, int index) {
 
 proto::IndexQuery make_online_query(const std::string& channel) {
   proto::IndexQuery query;
-  query.set_online_channel(channel);
+  query.set_online_channel(channel == broadcast_channel ? "" : channel);
   query.set_start_key(std::string(current_key_prefix));
   query.set_end_key(make_prefix_end(current_key_prefix));
   return query;

@@ -38,13 +38,8 @@ std::optional<Timer> make_next_timer(Timer timer, std::int64_t due_time_us, std:
   return timer;
 }
 
-const Timer* find_timer_to_retry(const proto::ScriptState& state,
-                                 std::uint64_t definition_version) {
-  for (const Timer& timer : state.timers()) {
-    if (timer.error_count() > 0 && timer.failed_definition_version() < definition_version)
-      return &timer;
-  }
-  return nullptr;
+bool needs_retry(const Timer& timer, std::uint64_t definition_version) {
+  return timer.error_count() > 0 && timer.failed_definition_version() < definition_version;
 }
 
 }  // namespace nimbara::script

@@ -11,8 +11,7 @@ namespace nimbara::script {
     Timer timer, std::int64_t due_time_us, std::int64_t now_us,
     std::optional<std::uint64_t> failed_definition_version);
 
-// Finds a timer that has failed under a version below `definition_version`.
-[[nodiscard]] const Timer* find_timer_to_retry(const proto::ScriptState& state,
-                                               std::uint64_t definition_version);
+// Returns whether the timer has failed under a version below `definition_version`.
+[[nodiscard]] bool needs_retry(const Timer& timer, std::uint64_t definition_version);
 
 }  // namespace nimbara::script

@@ -63,7 +63,8 @@ Outcome convert_claim_trigger(game::Transaction& transaction, Host& host,
     transaction.begin_key_claim(subject, trigger.name());
     return {};
   }
-  const std::optional<ObjectId> key_owner = host.request_key_owner(trigger.name());
+  const std::optional<ObjectId> key_owner =
+      host.request_key_owner(trigger.name(), {.digest = trigger.subject()});
   if (!key_owner) return {.must_rerun = true, .parties = {root}};
   add_kept_call(transaction, root, make_claim_call(subject, trigger.name(), *key_owner == subject));
   return {};

@@ -100,6 +100,7 @@ Outcome Runtime::invoke(game::Transaction& transaction, Host* host, HandlerType 
   const game::Transaction::Savepoint savepoint = transaction.get_savepoint();
   Outcome outcome;
   Invocation invocation(*sandbox_, handlers_, transaction, host, definition_version_);
+  if (type == HandlerType::create) invocation.mark_as_creation();
   if (type != HandlerType::create && handlers_.has_any(HandlerType::create))
     invocation.protect_initialization();
   const std::optional<Failure> failure = sandbox_->run([&](lua_State* state) {

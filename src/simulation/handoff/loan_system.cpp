@@ -3,7 +3,8 @@
 //   request.
 // - A root that is itself lent keeps none of the loans that it has received. A root keeps a loan
 //   only for a request that is older than that loan.
-// - A request that has made no progress for 1 s keeps nothing.
+// - A request that has made no progress for 1 s keeps nothing. If it then proceeds, that time
+// doubles.
 // - After a restore, whatever has waited in the lender's partition runs before the next loan.
 //
 // A link needs both groups in one partition, so a link to a borrowed group is saved as
@@ -56,6 +57,8 @@ void LoanSystem::receive_loan(const proto::Message& message) {
   for (PartyPin* pin : collect_pins()) {
     if (pin->has_party(loan.usable_root_ids)) pin->record_progress(loan.arrival_time);
   }
+  for (const ObjectId root : loan.usable_root_ids)
+    scripts_.get_jobs().get_background_jobs().handle_arrival(root);
 }
 
 // A request from this partition uses the loan where it is.
@@ -112,7 +115,8 @@ Instant LoanSystem::get_poll_time() const {
 std::vector<PartyPin*> LoanSystem::collect_pins() {
   std::vector<PartyPin*> pins;
   inputs_.append_pins(pins);
-  scripts_.get_jobs().append_pins(pins);
+  for (const auto& [id, loan] : loans_.get_entries())
+    scripts_.get_jobs().append_pins(loan.usable_root_ids, pins);
   return pins;
 }
 

@@ -68,6 +68,7 @@ class InputProcessor {
     Pose actor_pose;
     double actor_path_length = 0;    // In quanta, since the start of the wait.
     bool needs_exact_range = false;  // A reply could not tell whether the target is in range.
+    std::uint64_t job_count = 0;     // As for JobRunner::is_reserved.
   };
 
   // `input` is as in LoginRunner::apply_input.
@@ -90,6 +91,8 @@ class InputProcessor {
   // Returns false if the action must wait for the doors that may block its reach. After
   // party_timeout it sets parsed.refusal instead.
   bool load_doors(ObjectId id, game::ParsedAction& parsed);
+  // Likewise, for a built-in action whose actor or party a waiting handler has reserved.
+  bool await_reservations(ObjectId id, game::ParsedAction& parsed);
   [[nodiscard]] bool is_party_missing(ObjectId id, const game::ParsedAction& parsed,
                                       ObjectId party) const;
   // Returns true if the reply decides the action, and has prepared `parsed` accordingly.

@@ -171,6 +171,7 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     if (is_locked || scripts_.get_actions().has_waiting_action(id))
       refuse_if_overdue(wait_tracker_, id, parsed);
     if (!resolve_parties(id, controller, parsed, reply) || !load_doors(id, parsed)) return;
+    if (!is_scripted && !await_reservations(id, parsed)) return;
     // Many actions may have waited for the same party.
     if (!is_admitted && waits_.contains(id) && scheduler_.is_budget_spent())
       return suspend_wait(id);
@@ -255,6 +256,21 @@ bool InputProcessor::load_doors(ObjectId id, game::ParsedAction& parsed) {
   return refuse_if_overdue(wait_tracker_, id, parsed);
 }
 
+bool InputProcessor::await_reservations(ObjectId id, game::ParsedAction& parsed) {
+  if (parsed.refusal != proto::RESULT_OK) return true;
+  const auto wait = waits_.find(id);
+  const std::uint64_t job_count =
+      wait == waits_.end() ? context_.job_count : wait->second.job_count;
+  JobRunner& jobs = scripts_.get_jobs();
+  if (!jobs.is_reserved({&id, 1}, job_count) &&
+      (parsed.reach == game::Reach::remote || !jobs.is_reserved(parsed.parties, job_count))) {
+    return true;
+  }
+  update_wait(id, parsed).next_request_time =
+      context_.environment.get_time() + input_timing.request_interval;
+  return refuse_if_overdue(wait_tracker_, id, parsed);
+}
+
 bool InputProcessor::is_party_missing(ObjectId id, const game::ParsedAction& parsed,
                                       ObjectId party) const {
   const auto wait = waits_.find(id);
@@ -296,7 +312,8 @@ InputProcessor::TargetWait& InputProcessor::update_wait(ObjectId id,
     wait = {.pin = {id, to_microseconds(context_.get_world_time() - get_priority_advance(id)),
                     parsed.parties},
             .next_request_time = now,
-            .actor_pose = pose};
+            .actor_pose = pose,
+            .job_count = context_.job_count};
     wait.pin.parties.push_back(id);
     if (parsed.reach == game::Reach::remote) wait.pin.parties.clear();
     wait.pin.record_progress(now);

@@ -13,7 +13,7 @@ struct InputTiming {
   Duration prefetch_delay = request_interval * 3 / 2;
   Duration prefetch_request_interval = 5 * request_interval;
   // A backlog without a result for this long fetches nothing, and no loan is kept for longer.
-  Duration prefetch_timeout = PartyPin::max_duration;
+  Duration prefetch_timeout = PartyPin::first_duration;
   // An overloaded partition refuses a player's action that it has queued for this long.
   Duration max_queue_delay = 2'500ms;
 

@@ -128,14 +128,6 @@ bool Partition::handle_target_reply(const proto::TargetReply& reply) {
   return true;
 }
 
-void Partition::handle_key_reply(const proto::KeyReply& reply) {
-  if (scripts_.handle_key_reply(reply)) retry_handlers();
-}
-
-void Partition::handle_index_reply(const proto::IndexReply& reply) {
-  if (scripts_.get_jobs().handle_index_reply(reply)) retry_handlers();
-}
-
 void Partition::handle_message(const proto::Message& message) {
   if (message.has_loan()) {
     loans_.receive_loan(message);
@@ -143,7 +135,7 @@ void Partition::handle_message(const proto::Message& message) {
     return retry_handlers();
   }
   if (scripts_.get_messages().queue_message(message) || loans_.defer_message(message)) return;
-  if (attacks_.defer_message(message)) return;
+  if (attacks_.defer_message(message) || goods_.defer_message(message)) return;
   writer_.receive_message(message);
   refresh_changed_roots();
 }
@@ -164,6 +156,11 @@ Instant Partition::poll() {
   if (now >= inputs_.get_retry_time()) retry_handlers();
   for (const proto::Message& message : attacks_.take_messages()) {
     if (has_object(ObjectId{message.target()})) handle_message(message);
+  }
+  for (const proto::Message& message : goods_.take_released_messages()) {
+    if (!has_object(ObjectId{message.target()}) || loans_.defer_message(message)) continue;
+    writer_.receive_message(message);
+    refresh_changed_roots();
   }
   const Slot current_slot = context_.get_current_slot();
   const Slot previous_slot = scheduler_.get_covered_slot();
@@ -374,9 +371,11 @@ void Partition::remove_root(ObjectId id) {
 
 void Partition::release_root(ObjectId id) {
   writer_.get_creation_gate().release_root(id);
+  writer_.release_root(id);
   movement_.release_root(id);
   scripts_.release_root(id);
   loans_.release_root(id);
+  goods_.release_root(id);
   dormancy_.release_root(id);
   script_costs_.update_cost(id);
 }

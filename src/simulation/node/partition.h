@@ -6,6 +6,7 @@
 #include "simulation/clock/step_window.h"
 #include "simulation/handoff/dormancy_planner.h"
 #include "simulation/input/attack_queue.h"
+#include "simulation/input/goods_queue.h"
 #include "simulation/node/handoff_writer.h"
 #include "simulation/scripts/script_cost_table.h"
 
@@ -39,8 +40,7 @@ class Partition {
   // Both return false if they concern no character of this partition.
   bool handle_input(proto::Input& input);
   bool handle_target_reply(const proto::TargetReply& reply);
-  void handle_key_reply(const proto::KeyReply& reply);
-  void handle_index_reply(const proto::IndexReply& reply);
+  void handle_key_reply(const proto::KeyReply& reply) { scripts_.handle_key_reply(reply); }
   // The message's target is in this partition.
   void handle_message(const proto::Message& message);
   void handle_order(const proto::HandoffOrder& order);
@@ -82,6 +82,7 @@ class Partition {
   HandoffPlanner planner_{context_, id_, writer_, inputs_, scripts_};
   MovementSystem movement_{context_, writer_, inputs_.get_controllers(), planner_};
   AttackQueue attacks_{context_, writer_, scripts_.get_messages()};
+  GoodsQueue goods_{context_, scripts_.get_jobs()};
   StepScheduler scheduler_;
   HandoffWriter handoffs_{context_.outbox, writer_,   inputs_,   scripts_,
                           loans_,          movement_, scheduler_};

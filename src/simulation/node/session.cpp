@@ -36,6 +36,7 @@ void Session::suspend() {
 
 void Session::resume(const proto::Attached& attached) {
   context_.outbox.resume(Sequence{attached.last_sequence()});
+  context_.queries.resend_requests();
   context_.restrictions = attached.restrictions();
   context_.profiler.repeat_profiles();
   grants_.discard_partial_group();
@@ -87,9 +88,8 @@ void Session::dispatch_message(proto::FromReplica& message) {
       for (auto& [id, partition] : partitions_) partition.handle_key_reply(message.key_reply());
       break;
     case proto::FromReplica::kIndexReply:
-      if (proto::IndexReply reply; reply.ParseFromString(message.index_reply())) {
-        for (auto& [id, partition] : partitions_) partition.handle_index_reply(reply);
-      }
+      if (proto::IndexReply reply; reply.ParseFromString(message.index_reply()))
+        context_.queries.handle_reply(std::move(reply), context_.environment.get_time());
       break;
     case proto::FromReplica::kMessage:
       // If the target has left, its next owner gets the message with the grant.
@@ -114,6 +114,7 @@ Instant Session::poll() {
   Instant deadline = inbox_.has_backlog() ? context_.environment.get_time() : Instant::max();
   for (auto& [id, partition] : partitions_) deadline = std::min(deadline, partition.poll());
   std::erase_if(partitions_, [](const auto& entry) { return entry.second.is_obsolete(); });
+  deadline = std::min(deadline, context_.queries.poll(context_.environment.get_time()));
   edit_progress_.poll();
   context_.outbox.flush_returned_inputs();
   run_script_slice();

@@ -10,10 +10,14 @@ Progress ClaimSource::run_next_handler(const RootScriptState& state) {
   if (!state.is_up_to_date || !claim || !claim->is_granted.has_value()) return Progress::idle;
   const ObjectId claimant = claim->claimant;
   const bool is_granted = *claim->is_granted;
-  if (!is_loaded(script::get_script_state(writer_.get_store().get(claimant)).definition_version()))
+  const Object& object = writer_.get_store().get(claimant);
+  const RetryKey call{RetryKey::Type::claim, std::to_string(object.data->key_claims(0).id())};
+  if (!is_loaded(script::get_script_state(object).definition_version()) ||
+      is_waiting(state.id, call)) {
     return Progress::idle;
+  }
   return run_once(
-      state.id, "script_claim", [&](game::Transaction& transaction, script::Host& host) {
+      state.id, "script_claim", call, [&](game::Transaction& transaction, script::Host& host) {
         return get_runtime()->run_claim_outcome(transaction, host, claimant, is_granted);
       });
 }

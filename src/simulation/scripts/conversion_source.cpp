@@ -20,6 +20,7 @@ Progress ConversionSource::run_next_handler(const RootScriptState& state) {
       retries_.is_delayed(state.id, key)) {
     return Progress::idle;
   }
+  if (is_waiting(state.id, key)) return Progress::blocked;
   return run_with_retry(state.id, "script_retry", key, script::convert_calls, max_retry_delay);
 }
 

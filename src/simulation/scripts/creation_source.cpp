@@ -12,17 +12,19 @@ void CreationSource::refresh_root(const Object& root, const RootScriptState& sta
 
 Progress CreationSource::run_next_handler(const RootScriptState& state) {
   const ObjectId id = state.id;
+  const RetryKey key{RetryKey::Type::creation};
   if (get_runtime()->needs_initialization(writer_.get_store().get(id), state.saved.script())) {
-    if (!state.is_up_to_date || context_.has_partial_edit()) return Progress::blocked;
-    return run_once(id, game::create_transaction_name,
+    if (!state.is_up_to_date || context_.has_partial_edit() || is_waiting(id, key))
+      return Progress::blocked;
+    return run_once(id, game::create_transaction_name, key,
                     std::bind_front(&script::Runtime::run_initialization, get_runtime()));
   }
   const std::optional<int> index = script::find_kept_create_call(state.saved.script());
-  const RetryKey key{RetryKey::Type::creation};
   if (!index || !is_loaded(state.saved.script().failed_calls(*index).definition_version()) ||
       retries_.is_delayed(id, key)) {
     return Progress::idle;
   }
+  if (is_waiting(id, key)) return Progress::blocked;
   const Progress progress =
       run_with_retry(id, game::create_transaction_name, key,
                      [&, call_index = *index](game::Transaction& transaction, script::Host& host) {

@@ -15,6 +15,7 @@ struct RootScriptState {
 enum class Progress : std::uint8_t {
   idle,      // The source has nothing to run now, so the next one is asked.
   advanced,  // It has run a handler, or saved something.
+  waiting,   // It has run a handler that now waits. The root's other calls continue.
   blocked,   // The root's other background handlers must wait.
 };
 
@@ -52,9 +53,14 @@ class HandlerSource {
   [[nodiscard]] bool is_loaded(std::uint64_t definition_version) const {
     return definition_version <= context_.scripts.get_definition_version();
   }
-  JobResult run_handler(ObjectId root, const char* name, const JobRunner::Handler& handler);
+  // Ask it for each call that may run, until one does. It keeps the call's job alive.
+  [[nodiscard]] bool is_waiting(ObjectId root, const RetryKey& call) {
+    return jobs_.get_background_jobs().is_waiting(root, call);
+  }
+  JobResult run_handler(ObjectId root, const char* name, const RetryKey& call,
+                        const JobRunner::Handler& handler);
   // For a handler that saves its own failure, in a timer or as a kept call.
-  [[nodiscard]] Progress run_once(ObjectId root, const char* name,
+  [[nodiscard]] Progress run_once(ObjectId root, const char* name, const RetryKey& call,
                                   const JobRunner::Handler& handler);
   // For a handler whose cause stays unchanged unless it completes. Schedules the retry of `key`.
   [[nodiscard]] Progress run_with_retry(ObjectId root, const char* name, const RetryKey& key,

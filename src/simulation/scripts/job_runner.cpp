@@ -16,27 +16,35 @@ constexpr Duration account_priority_advance = 2s;
 
 JobResult JobRunner::run_action(ObjectId actor, const Handler& handler,
                                 std::vector<ObjectId> parties, Duration priority_advance) {
-  return run_job(
+  return run_player_job(
       JobType::action, start_job(JobType::action, actor, priority_advance), handler,
       [&](const auto& rule) { return writer_.run_transaction(actor, "", rule); },
       std::move(parties));
 }
 
-JobResult JobRunner::run_background_handler(ObjectId root, const Handler& handler,
-                                            const Committer& commit) {
-  ScriptJob& job = start_job(
-      JobType::background, root,
+JobResult JobRunner::run_background_handler(ObjectId root, const RetryKey& call,
+                                            const Handler& handler, const Committer& commit) {
+  ScriptJob& job = background_jobs_.start_job(
+      root, call,
       writer_.get_store().get(root).has_pose ? handler_priority_advance : account_priority_advance);
   const std::uint32_t previous_counter = context_.last_counter;
-  const JobResult result = run_job(JobType::background, job, handler, commit, {});
+  const auto run_handler = [&](game::Transaction& transaction, script::Host& host) {
+    script::Outcome outcome = handler(transaction, host);
+    if (!transaction.get_store().contains(root))
+      outcome.must_rerun = background_jobs_.await_older_jobs(root, call);
+    return outcome;
+  };
+  const JobResult result = run_job(job, run_handler, commit, {});
   background_id_count_ += context_.last_counter - previous_counter;
+  result == JobResult::waiting ? background_jobs_.suspend_job(root, call)
+                               : background_jobs_.erase_job(root, call);
   return result;
 }
 
 JobResult JobRunner::run_login(ObjectId character, const char* name, const Handler& handler) {
-  return run_job(JobType::login, start_job(JobType::login, character, Duration{}), handler,
-                 [&](const auto& rule) { return writer_.run_transaction(character, name, rule); },
-                 {});
+  return run_player_job(
+      JobType::login, start_job(JobType::login, character, Duration{}), handler,
+      [&](const auto& rule) { return writer_.run_transaction(character, name, rule); }, {});
 }
 
 void JobRunner::delay_action(ObjectId actor, ScriptJob::Condition condition) {
@@ -58,35 +66,20 @@ bool JobRunner::is_blocked(JobType type, ObjectId root) {
 
 void JobRunner::release_root(ObjectId root) {
   for (Jobs& jobs : jobs_) jobs.erase(root);
+  background_jobs_.release_root(root);
   costs_.remove_root(root);
 }
 
 bool JobRunner::handle_target_reply(const proto::TargetReply& reply) {
-  return std::ranges::any_of(jobs_, [&](Jobs& jobs) {
-    const auto job = jobs.find(ObjectId{reply.actor()});
-    return job != jobs.end() && job->second.handle_target_reply(reply);
-  });
-}
-
-bool JobRunner::handle_key_reply(const proto::KeyReply& reply) {
-  bool is_awaited = false;
-  for (Jobs& jobs : jobs_) {
-    for (auto& [id, job] : jobs) is_awaited = job.handle_key_reply(reply) || is_awaited;
-  }
-  return is_awaited;
-}
-
-bool JobRunner::handle_index_reply(const proto::IndexReply& reply) {
-  return std::ranges::any_of(jobs_, [&](Jobs& jobs) {
-    return std::ranges::any_of(jobs,
-                               [&](auto& entry) { return entry.second.handle_index_reply(reply); });
-  });
+  return background_jobs_.handle_target_reply(reply) || std::ranges::any_of(jobs_, [&](Jobs& jobs) {
+           const auto job = jobs.find(ObjectId{reply.actor()});
+           return job != jobs.end() && job->second.handle_target_reply(reply);
+         });
 }
 
 std::vector<ObjectId> JobRunner::poll_jobs() {
-  for (auto& [id, job] : get_jobs(JobType::background)) {
-    if (job.poll()) due_ids_.insert(id);
-  }
+  has_new_answer_ = false;
+  background_jobs_.poll();
   std::vector<ObjectId> actors;
   for (auto& [id, job] : get_jobs(JobType::action)) {
     if (job.poll() || job.has_timed_out()) actors.push_back(id);
@@ -95,7 +88,8 @@ std::vector<ObjectId> JobRunner::poll_jobs() {
 }
 
 Instant JobRunner::get_poll_time() const {
-  Instant time = Instant::max();
+  if (has_new_answer_) return {};
+  Instant time = background_jobs_.get_poll_time();
   for (const Jobs& jobs : jobs_) {
     for (const auto& [id, job] : jobs) time = std::min(time, job.get_poll_time());
   }
@@ -104,18 +98,16 @@ Instant JobRunner::get_poll_time() const {
 
 bool JobRunner::is_pinned(std::span<const ObjectId> members,
                           const proto::HandoffOrder* order) const {
-  return std::ranges::any_of(jobs_, [&](const Jobs& jobs) {
-    return std::ranges::any_of(jobs, [&](const auto& entry) {
-      return entry.second.get_pin().is_pinning(writer_, members, order,
-                                               context_.environment.get_time());
-    });
+  return parties_.has_pin(members, [&](const PartyPin& pin) {
+    return pin.is_pinning(writer_, members, order, context_.environment.get_time());
   });
 }
 
-void JobRunner::append_pins(std::vector<PartyPin*>& pins) {
-  for (Jobs& jobs : jobs_) {
-    for (auto& [id, job] : jobs) pins.push_back(&job.get_pin());
-  }
+void JobRunner::append_pins(std::span<const ObjectId> parties, std::vector<PartyPin*>& pins) {
+  std::ignore = parties_.has_pin(parties, [&](PartyPin& pin) {
+    pins.push_back(&pin);
+    return false;
+  });
 }
 
 Duration JobRunner::get_remaining_burst_time() const { return max_burst_duration - burst_time_; }
@@ -134,17 +126,30 @@ Duration JobRunner::finish_step() {
 }
 
 ScriptJob& JobRunner::start_job(JobType type, ObjectId root, Duration priority_advance) {
-  return get_jobs(type).try_emplace(root, context_, writer_, root, priority_advance).first->second;
+  ScriptJob::Options options{root, priority_advance, /*is_background=*/false,
+                             [this] { has_new_answer_ = true; }};
+  return get_jobs(type)
+      .try_emplace(root, context_, writer_, parties_, std::move(options))
+      .first->second;
 }
 
-JobResult JobRunner::run_job(JobType type, ScriptJob& job, const Handler& handler,
-                             const Committer& commit, std::vector<ObjectId> parties) {
+JobResult JobRunner::run_player_job(JobType type, ScriptJob& job, const Handler& handler,
+                                    const Committer& commit, std::vector<ObjectId> parties) {
+  const ObjectId root = job.get_pin().root;
+  const JobResult result = run_job(job, handler, commit, std::move(parties));
+  result == JobResult::waiting ? job.send_request() : erase_job(type, root);
+  return result;
+}
+
+JobResult JobRunner::run_job(ScriptJob& job, const Handler& handler, const Committer& commit,
+                             std::vector<ObjectId> parties) {
   const Instant start_time = context_.environment.get_time();
   const ObjectId root = job.get_pin().root;
   std::ranges::copy(job.get_pin().parties, std::back_inserter(parties));
   script::Outcome outcome;
   std::string handler_name;
   const auto rule = [&](game::Transaction& transaction) {
+    job.start_run(transaction);
     outcome = handler(transaction, job);
     handler_name = transaction.get_record().handler();
     request_prerequisites(job, transaction, outcome);
@@ -157,17 +162,13 @@ JobResult JobRunner::run_job(JobType type, ScriptJob& job, const Handler& handle
     return outcome.is_postponed ? JobResult::postponed : JobResult::refused;
   };
   JobResult result = run_rule();
-  if (result == JobResult::refused && type == JobType::background) {
+  if (result == JobResult::refused && job.is_background()) {
     // The writer has added operations past a limit, which also undid the removal of the cause.
     job.record_failed_commit();
     parties.clear();
     result = run_rule();
   }
-  if (result == JobResult::waiting) {
-    job.start_waiting(std::move(outcome.parties));
-  } else {
-    erase_job(type, root);
-  }
+  if (result == JobResult::waiting) job.start_waiting(std::move(outcome.parties));
   if (result == JobResult::failed && outcome.kept_call)
     retries_.record_failure(root, make_retry_key(*outcome.kept_call));
   if (outcome.has_met_kept_create_call) {
@@ -194,6 +195,13 @@ void JobRunner::request_prerequisites(ScriptJob& job, const game::Transaction& t
     outcome.exceeded_limit.clear();
   }
   if (outcome.must_rerun) return;
+  if (parties_.has_reservations() && !outcome.has_failed()) {
+    std::vector<ObjectId> changed_ids;
+    for (const TouchedObject& touched : transaction.get_editor().get_touched_objects())
+      changed_ids.push_back(touched.id);
+    outcome.must_rerun = job.await_reservations(std::move(changed_ids));
+    if (outcome.must_rerun) return;
+  }
   std::set<ObjectId> root_ids = writer_.collect_roots_to_stop(transaction);
   if (root_ids.empty()) return;
   job.request_stopped_loans(std::move(root_ids));

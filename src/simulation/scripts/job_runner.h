@@ -3,15 +3,14 @@
 
 #include <array>
 
+#include "simulation/scripts/background_jobs.h"
 #include "simulation/scripts/handler_costs.h"
-#include "simulation/scripts/retry_schedule.h"
-#include "simulation/scripts/script_job.h"
 #include "simulation/writer/field_updater.h"
 
 namespace nimbara::simulation {
 
-// A root has at most one job of each type.
-enum class JobType : std::uint8_t { action, background, login };
+// A root has at most one job of each type, besides its BackgroundJobs.
+enum class JobType : std::uint8_t { action, login };
 
 enum class JobResult : std::uint8_t {
   completed,  // The handler has returned, or the script has refused.
@@ -33,7 +32,8 @@ class JobRunner {
 
   JobResult run_action(ObjectId actor, const Handler& handler, std::vector<ObjectId> parties,
                        Duration priority_advance);
-  JobResult run_background_handler(ObjectId root, const Handler& handler, const Committer& commit);
+  JobResult run_background_handler(ObjectId root, const RetryKey& call, const Handler& handler,
+                                   const Committer& commit);
   // `name` is that of the transaction. The caller polls a waiting job, through is_blocked.
   JobResult run_login(ObjectId character, const char* name, const Handler& handler);
   // Starts an action job that waits until `condition` holds.
@@ -44,18 +44,24 @@ class JobRunner {
   [[nodiscard]] bool is_blocked(JobType type, ObjectId root);
   void erase_job(JobType type, ObjectId root) { get_jobs(type).erase(root); }
   void release_root(ObjectId root);
+  [[nodiscard]] BackgroundJobs& get_background_jobs() { return background_jobs_; }
+  [[nodiscard]] const BackgroundJobs& get_background_jobs() const { return background_jobs_; }
 
-  // These return whether a handler waited for the reply.
+  // Returns whether a handler waited for the reply.
   bool handle_target_reply(const proto::TargetReply& reply);
-  bool handle_key_reply(const proto::KeyReply& reply);
-  bool handle_index_reply(const proto::IndexReply& reply);
   // Repeats requests. Returns the actors whose action can rerun.
   [[nodiscard]] std::vector<ObjectId> poll_jobs();
   [[nodiscard]] Instant get_poll_time() const;
   // Without an order, returns whether a waiting handler needs one of `members`.
   [[nodiscard]] bool is_pinned(std::span<const ObjectId> members,
                                const proto::HandoffOrder* order = nullptr) const;
-  void append_pins(std::vector<PartyPin*>& pins);
+  // Appends the pins with one of `parties`, some of them repeatedly.
+  void append_pins(std::span<const ObjectId> parties, std::vector<PartyPin*>& pins);
+  // Returns whether a built-in change of `roots` must wait for a handler's query. `job_count` is
+  // SessionContext::job_count at the start of that wait, so later handlers don't prolong it.
+  [[nodiscard]] bool is_reserved(std::span<const ObjectId> roots, std::uint64_t job_count) {
+    return parties_.is_reserved(roots, job_count + 1, context_.environment.get_time());
+  }
 
   // After a burst of slow handlers, further ones wait for the next poll. The node would otherwise
   // miss its heartbeats, and its successor would run the same unsaved handlers.
@@ -76,9 +82,13 @@ class JobRunner {
 
   [[nodiscard]] Jobs& get_jobs(JobType type) { return jobs_[static_cast<std::size_t>(type)]; }
   ScriptJob& start_job(JobType type, ObjectId root, Duration priority_advance);
-  JobResult run_job(JobType type, ScriptJob& job, const Handler& handler, const Committer& commit,
+  JobResult run_player_job(JobType type, ScriptJob& job, const Handler& handler,
+                           const Committer& commit, std::vector<ObjectId> parties);
+  // The caller erases the job unless it waits.
+  JobResult run_job(ScriptJob& job, const Handler& handler, const Committer& commit,
                     std::vector<ObjectId> parties);
-  // Sets outcome.must_rerun if the run depends on queued migrations or on the poses of a loan.
+  // Sets outcome.must_rerun if the run depends on queued migrations or on the poses of a loan, or
+  // changes a reserved root.
   void request_prerequisites(ScriptJob& job, const game::Transaction& transaction,
                              script::Outcome& outcome);
 
@@ -87,8 +97,11 @@ class JobRunner {
   FieldUpdater& fields_;
   RetrySchedule& retries_;
   std::set<ObjectId>& due_ids_;
-  std::array<Jobs, 3> jobs_;  // By JobType.
-  Duration burst_time_{};     // Spent in handlers since start_poll.
+  PartyIndex parties_;
+  std::array<Jobs, 2> jobs_;  // By JobType.
+  BackgroundJobs background_jobs_{context_, writer_, parties_, due_ids_};
+  bool has_new_answer_ = false;  // For one of jobs_, since the last poll_jobs.
+  Duration burst_time_{};        // Spent in handlers since start_poll.
   Duration spent_time_{};
   std::uint32_t background_id_count_ = 0;  // The objects and messages that those jobs have created.
   HandlerCosts costs_;

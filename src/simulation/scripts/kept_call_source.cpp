@@ -61,7 +61,7 @@ Progress KeptCallSource::retry_next_call(ObjectId root, ObjectId subject,
       continue;
     }
     const RetryKey key = make_retry_key(call);
-    if (retries_.is_delayed(root, key)) continue;
+    if (retries_.is_delayed(root, key) || is_waiting(root, key)) continue;
     return run_with_retry(root, "script_retry", key,
                           [&](game::Transaction& transaction, script::Host& host) {
                             return get_runtime()->retry_call(transaction, host, subject, index);

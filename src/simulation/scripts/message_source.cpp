@@ -78,12 +78,13 @@ Progress MessageSource::run_next_message(ObjectId id) {
   if (!messages_.contains(id)) return Progress::idle;
   std::deque<proto::Message>& queue = messages_.at(id);
   const auto message = std::ranges::find_if(queue, [&](const proto::Message& queued) {
-    return !(queued.is_returned() && retries_.is_delayed(id, get_retry_key(queued))) &&
+    const RetryKey key = get_retry_key(queued);
+    return !(queued.is_returned() && retries_.is_delayed(id, key)) && !is_waiting(id, key) &&
            is_loaded(parse_payload(queued).script().definition_version());
   });
   if (message == queue.end()) return Progress::idle;
   const JobResult result = run_message(*message);
-  if (result == JobResult::waiting) return Progress::blocked;
+  if (result == JobResult::waiting) return Progress::waiting;
   if (result == JobResult::postponed) {
     retries_.record_failure(id, get_retry_key(*message));
     return Progress::advanced;
@@ -116,9 +117,9 @@ JobResult MessageSource::run_message(const proto::Message& message) {
     return get_runtime()->run_attack(transaction, host, message, payload.health_change(),
                                      writer_.get_pose_history().get_path(transaction.get_actor()));
   };
-  return jobs_.run_background_handler(ObjectId{message.target()}, handler, [&](const auto& rule) {
-    return writer_.consume_message(message, rule);
-  });
+  return jobs_.run_background_handler(
+      ObjectId{message.target()}, get_retry_key(message), handler,
+      [&](const auto& rule) { return writer_.consume_message(message, rule); });
 }
 
 }  // namespace nimbara::simulation

@@ -15,12 +15,13 @@ class PredictionHost final : public script::Host {
     return writer_.is_locked(root) || writer_.get_creation_gate().blocks_access(root.id, root_);
   }
   bool request_object(ObjectId /*id*/) override { return true; }
-  std::optional<ObjectId> request_key_owner(const std::string& key) override {
+  std::optional<ObjectId> request_key_owner(const std::string& key,
+                                            const script::RunPrefix& /*prefix*/) override {
     const ObjectId owner = context_.scripts.get_key_owner(key);
     return owner == ObjectId{} ? std::nullopt : std::optional(owner);
   }
-  const proto::IndexPage* request_page(const std::string& /*handler*/,
-                                       const proto::IndexQuery& /*query*/) override {
+  const proto::IndexPage* request_page(const proto::IndexQuery& /*query*/,
+                                       const script::RunPrefix& /*prefix*/) override {
     return nullptr;
   }
   const ObjectStore* request_ghosts(const Pose& /*center*/, std::int32_t /*radius*/) override {

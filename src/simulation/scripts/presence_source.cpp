@@ -28,7 +28,8 @@ void PresenceSource::refresh_root(const Object& root, const RootScriptState& sta
   if (has_unsaved_change || !copy.presence().changes().empty()) due_ids_.insert(root.id);
 }
 
-// A change waits for a kept on_create, and for a failed change with the same `zone`.
+// A change waits for a kept on_create, for an earlier change whose handler waits, and for a failed
+// change with the same `zone`.
 Progress PresenceSource::run_next_handler(const RootScriptState& state) {
   if (script::has_kept_create_call(state.saved.script())) return Progress::idle;
   const auto& changes = state.saved.presence().changes();
@@ -36,6 +37,7 @@ Progress PresenceSource::run_next_handler(const RootScriptState& state) {
        ++index) {
     const RetryKey key{RetryKey::Type::presence, changes[index].zone()};
     if (retries_.is_delayed(state.id, key)) continue;
+    if (is_waiting(state.id, key)) return Progress::idle;
     return run_with_retry(state.id, game::trigger_transaction_name, key,
                           [&](game::Transaction& transaction, script::Host& host) {
                             return get_runtime()->run_presence_change(transaction, host, index);

@@ -12,9 +12,17 @@ namespace nimbara::simulation {
 
 // Identifies a cause within its root.
 struct RetryKey {
-  enum class Type : std::uint8_t { conversion, creation, presence, kept_call, message };
+  enum class Type : std::uint8_t {
+    conversion,
+    creation,
+    presence,
+    kept_call,
+    claim,
+    timer,
+    message
+  };
   Type type{};
-  std::string name{};  // The zone, the serialized call or the message id.
+  std::string name{};  // The zone, the serialized call, or the number of any other cause.
 
   auto operator<=>(const RetryKey&) const = default;
 };

@@ -85,7 +85,7 @@ bool ScriptActionRunner::run_action(ObjectId actor, const proto::Input::Action& 
 bool ScriptActionRunner::is_awaiting_party(ObjectId actor) const {
   const ScriptJob* job = jobs_.find_job(JobType::action, actor);
   NIMBARA_CHECK(job != nullptr, "actor {} has no waiting action", to_number(actor));
-  return job->is_waiting_for_object();
+  return job->get_awaited_object() != ObjectId{};
 }
 
 std::vector<ObjectId> ScriptActionRunner::predict_parties(ObjectId actor, game::ParsedAction parsed,

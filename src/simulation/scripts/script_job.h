@@ -1,5 +1,5 @@
-// The runs of one handler: the request that it waits for, and the answers so far. None of this is
-// saved. After a handoff or a failover the next owner starts the handler anew.
+// The runs of one call of a handler: the request that it waits for, and the answers so far. None of
+// this is saved. After a handoff or a failover the next owner starts the call anew.
 #pragma once
 
 #include <functional>
@@ -7,48 +7,72 @@
 #include <set>
 #include <variant>
 
+#include "simulation/scripts/held_inputs.h"
+#include "simulation/scripts/party_index.h"
 #include "simulation/scripts/query_cache.h"
-#include "simulation/writer/partition_writer.h"
-#include "simulation/writer/party_pin.h"
 
 namespace nimbara::simulation {
 
 class ScriptJob final : public script::Host {
  public:
-  // Its requests count as older by `priority_advance`.
-  ScriptJob(SessionContext& context, PartitionWriter& writer, ObjectId root,
-            Duration priority_advance);
+  struct Options {
+    ObjectId root{};
+    Duration priority_advance{};  // Its requests for objects count as older by this much.
+    bool is_background = false;
+    std::function<void()> handle_answer;  // For a query or a key lookup.
+  };
+
+  ScriptJob(SessionContext& context, PartitionWriter& writer, PartyIndex& parties, Options options);
+  ~ScriptJob() override { parties_.remove_pin(number_, pin_); }
+  ScriptJob(const ScriptJob&) = delete;
+  ScriptJob& operator=(const ScriptJob&) = delete;
 
   [[nodiscard]] bool is_locked(const Object& root) const override {
     return writer_.is_locked(root) || writer_.get_creation_gate().blocks_access(root.id, pin_.root);
   }
   bool request_object(ObjectId id) override;
-  std::optional<ObjectId> request_key_owner(const std::string& key) override;
-  const proto::IndexPage* request_page(const std::string& handler,
-                                       const proto::IndexQuery& query) override;
+  std::optional<ObjectId> request_key_owner(const std::string& key,
+                                            const script::RunPrefix& prefix) override;
+  const proto::IndexPage* request_page(const proto::IndexQuery& query,
+                                       const script::RunPrefix& prefix) override;
   const ObjectStore* request_ghosts(const Pose& center, std::int32_t radius) override;
   void request_later_definition() override {
     request_ = DefinitionRequest{context_.scripts.get_definition_version()};
   }
   [[nodiscard]] bool has_commit_failed() const override { return has_commit_failed_; }
-  WallTime get_wall_time() override {
-    return queries_.repeat_time(context_.environment.get_wall_time());
-  }
+  WallTime get_wall_time() override { return context_.environment.get_wall_time(); }
   std::uint64_t get_random_seed() override;
+  script::HeldValue hold_input(std::uint64_t key,
+                               const std::function<script::HeldValue()>& read) override {
+    return held_inputs_.read_input(key, read);
+  }
+  [[nodiscard]] std::uint64_t get_pose_version(ObjectId root) const override {
+    return writer_.get_pose_version(root);
+  }
 
+  // Call it before each run, with that run's empty transaction.
+  void start_run(game::Transaction& transaction);
   // Every later run waits for stopped loans of these roots, if it borrows them.
   void request_stopped_loans(std::set<ObjectId> root_ids);
   using Condition = std::function<bool()>;
   // The next run waits until `condition` holds.
   void request_condition(Condition condition) { request_ = std::move(condition); }
+  // If an older job has reserved one of `roots`, the next run waits for that, and it returns true.
+  bool await_reservations(std::vector<ObjectId> roots);
   [[nodiscard]] bool is_waiting_for_condition() const;
-  [[nodiscard]] bool is_waiting_for_object() const {
-    return std::holds_alternative<ObjectId>(request_);
+  // Returns 0 unless it waits for an object.
+  [[nodiscard]] ObjectId get_awaited_object() const;
+  // Such a job needs no poll.
+  [[nodiscard]] bool is_waiting_for_query() const {
+    return std::holds_alternative<QueryRequest>(request_);
   }
   // The next run then fails, and records that like any failure.
   void record_failed_commit() { has_commit_failed_ = true; }
   // Call it after a run that must be repeated, outside any transaction.
   void start_waiting(std::vector<ObjectId> parties);
+  // Sends the request for an object, if there is one. `poll` repeats it.
+  void send_request();
+  [[nodiscard]] bool is_answered();
   // Returns whether a run would get further. If not, repeats the request when that is due.
   [[nodiscard]] bool poll();
   [[nodiscard]] Instant get_poll_time() const { return poll_time_; }
@@ -56,16 +80,15 @@ class ScriptJob final : public script::Host {
   // Returns whether it has requested an object whose group is too large for a loan.
   [[nodiscard]] bool has_refused_loan() const;
 
-  // These return false for the answer to another request.
+  // Returns false for the answer to another request.
   bool handle_target_reply(const proto::TargetReply& reply);
-  bool handle_key_reply(const proto::KeyReply& reply);
-  bool handle_index_reply(const proto::IndexReply& reply);
 
-  [[nodiscard]] PartyPin& get_pin() { return pin_; }
+  // An older job has a lower number.
+  [[nodiscard]] std::uint64_t get_number() const { return number_; }
+  [[nodiscard]] bool is_background() const { return is_background_; }
   [[nodiscard]] const PartyPin& get_pin() const { return pin_; }
 
  private:
-  using KeyRequest = std::string;
   struct GhostRequest {
     Pose center;
     std::int32_t radius = 0;
@@ -76,30 +99,39 @@ class ScriptJob final : public script::Host {
   };
 
   // A later definition also ends the wait, because it may have dropped the index.
-  struct PageRequest {
+  struct QueryRequest {
     QueryCache::Key key;
     std::uint64_t definition_version = 0;
-    Duration repeat_interval{};
   };
 
+  void record_conflict(const script::RunPrefix& prefix);
+  void update_parties(std::vector<ObjectId> parties);
+  void submit_query();
   [[nodiscard]] bool are_ghosts_ready(const GhostRequest& request);
-  [[nodiscard]] bool is_answered();
-  void send_request();
 
   SessionContext& context_;
   PartitionWriter& writer_;
+  PartyIndex& parties_;
+  std::uint64_t number_ = ++context_.job_count;
+  bool is_background_;
+  std::function<void()> handle_answer_;
   Instant start_time_;
   PartyPin pin_;
-  bool has_lost_parties_ = false;  // The pin has expired during the current wait.
   std::optional<std::uint64_t> random_seed_;
   // The answers for objects that will not arrive: missing ones, and those too large for a loan.
   std::map<ObjectId, proto::TargetReply::Status> reply_statuses_;
-  std::map<KeyRequest, ObjectId> key_owners_;
-  QueryCache queries_;
   bool has_commit_failed_ = false;
 
-  std::variant<ObjectId, KeyRequest, PageRequest, GhostRequest, DefinitionRequest, Condition>
-      request_;
+  QueryCache queries_;
+  HeldInputs held_inputs_;
+  HeldIds held_ids_{context_};
+  bool are_inputs_renewed_ = false;  // For the current run.
+  bool has_discarded_answers_ = false;
+  int conflict_count_ = 0;  // The answers that other transactions have outdated.
+  QueryCache::Key submitted_key_;
+  std::unique_ptr<QueryScheduler::Request> submitted_query_;
+
+  std::variant<ObjectId, QueryRequest, GhostRequest, DefinitionRequest, Condition> request_;
   std::uint64_t request_number_ = 0;  // As in TargetRequest.
   Instant request_time_;              // The time of the next repetition.
   Instant poll_time_;

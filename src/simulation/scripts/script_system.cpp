@@ -18,6 +18,9 @@ constexpr std::uint32_t max_background_id_count = 2'048;
 void ScriptSystem::refresh_root(const Object& root) {
   const RootScriptState state = parse_state(root);
   for (HandlerSource* source : sources_) source->refresh_root(root, state);
+  // The change may have removed the cause of a job.
+  if (background_jobs_.has_jobs(root.id)) due_ids_.insert(root.id);
+  background_jobs_.handle_arrival(root.id);
 }
 
 void ScriptSystem::adopt_root(ObjectId id) {
@@ -37,10 +40,11 @@ void ScriptSystem::release_root(ObjectId id) {
 void ScriptSystem::handle_reload() {
   fields_.queue_all_objects();
   retries_.remove_all_roots();
+  background_jobs_.handle_reload();
 }
 
 bool ScriptSystem::has_work(ObjectId id) const {
-  if (due_ids_.contains(id) || jobs_.find_job(JobType::background, id) != nullptr ||
+  if (due_ids_.contains(id) || background_jobs_.has_jobs(id) ||
       std::ranges::any_of(sources_, [&](const auto* source) { return source->has_work(id); }) ||
       jobs_.is_pinned({&id, 1})) {
     return true;
@@ -63,16 +67,10 @@ void ScriptSystem::prepare_login(ObjectId character) {
 bool ScriptSystem::prepare_action(ObjectId actor, bool is_privileged, game::ParsedAction& parsed) {
   // These conditions spare most actions the parsing of the actor's state.
   if (writer_.get_store().get(actor).data->input().last_action_sequence() == 0 ||
-      creations_.has_work(actor) || due_ids_.contains(actor) ||
-      jobs_.find_job(JobType::background, actor) != nullptr) {
+      creations_.has_work(actor) || due_ids_.contains(actor) || background_jobs_.has_jobs(actor)) {
     actions_.await_creation(actor);
   }
   return actions_.prepare_action(actor, is_privileged, parsed);
-}
-
-bool ScriptSystem::handle_key_reply(const proto::KeyReply& reply) {
-  claims_.handle_key_reply(reply);
-  return jobs_.handle_key_reply(reply);
 }
 
 void ScriptSystem::start_step(Slot slot) {
@@ -109,17 +107,17 @@ void ScriptSystem::run_slice() {
 bool ScriptSystem::run_next_handler(ObjectId id) {
   const ObjectStore& store = writer_.get_store();
   Progress progress = Progress::idle;
+  background_jobs_.start_pass();
   if (store.contains(id)) {
     if (writer_.is_locked(store.get(id))) return false;
     if (presence_.record_changes(id)) return true;
-    if (jobs_.is_blocked(JobType::background, id)) return false;
     progress = run_first_source(store.get(id));
   }
   if (progress == Progress::idle) {
-    jobs_.erase_job(JobType::background, id);
-    retries_.remove_due_entries(id);
+    background_jobs_.erase_jobs_without_cause(id);
+    if (!background_jobs_.has_jobs(id)) retries_.remove_due_entries(id);
   }
-  return progress == Progress::advanced;
+  return progress == Progress::advanced || progress == Progress::waiting;
 }
 
 bool ScriptSystem::can_run_due_handler() const {

@@ -44,8 +44,7 @@ class ScriptSystem {
   void prepare_login(ObjectId character);
   // Like ScriptActionRunner::prepare_action, and the action waits for the actor's first on_create.
   [[nodiscard]] bool prepare_action(ObjectId actor, bool is_privileged, game::ParsedAction& parsed);
-  // Returns whether a handler waited for the reply.
-  bool handle_key_reply(const proto::KeyReply& reply);
+  void handle_key_reply(const proto::KeyReply& reply) { claims_.handle_key_reply(reply); }
 
   // Finds the handlers that are due in `slot`.
   void start_step(Slot slot);
@@ -71,6 +70,7 @@ class ScriptSystem {
   FieldUpdater fields_{context_, writer_};
   RetrySchedule retries_{context_.environment};
   JobRunner jobs_{context_, writer_, fields_, retries_, due_ids_};
+  BackgroundJobs& background_jobs_ = jobs_.get_background_jobs();
   ScriptActionRunner actions_{context_, writer_, jobs_, retries_};
 
   HandlerContext shared_{context_, writer_, jobs_, retries_, due_ids_};

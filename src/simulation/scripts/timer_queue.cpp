@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "script/bindings/timers.h"
+
 namespace nimbara::simulation {
 namespace {
 
@@ -18,10 +20,7 @@ void TimerQueue::refresh_root(ObjectId id, const proto::ScriptState& state, Dura
     previous_entries = std::move(previous->second);
     entries_.erase(previous);
   }
-  for (const Entry& entry : previous_entries) {
-    get_clock(entry).timers.extract({entry.clock_time_us, id});
-    if (entry.deadline_us) monotonic_clock_.timers.extract({*entry.deadline_us, id});
-  }
+  for (Entry& entry : previous_entries) unschedule_timer(id, entry);
   for (const script::Timer& timer : state.timers()) {
     Entry entry{timer.name(), timer.key(), timer.is_wall_time(), timer.due_time_us(),
                 timer.due_time_us() - (timer.is_wall_time() ? 0 : skipped_us_)};
@@ -34,14 +33,15 @@ void TimerQueue::refresh_root(ObjectId id, const proto::ScriptState& state, Dura
         entry.clock_time_us = previous.clock_time_us;
         entry.arrival_time_us = previous.arrival_time_us;
         entry.deadline_us = previous.deadline_us;
+        entry.call_number = previous.call_number;
       }
     }
+    if (entry.call_number == 0) entry.call_number = ++last_call_number_;
     if (entry.arrival_time_us) {
       arrived_ids_.insert(id);
       max_arrival_time_us_ = std::max(max_arrival_time_us_, *entry.arrival_time_us);
     }
-    get_clock(entry).timers.emplace(entry.clock_time_us, id);
-    if (entry.deadline_us) monotonic_clock_.timers.emplace(*entry.deadline_us, id);
+    schedule_timer(id, entry);
     entries_[id].push_back(std::move(entry));
   }
 }
@@ -81,10 +81,23 @@ void TimerQueue::follow_clock(Duration world_time, Duration slot_regression) {
   }
 }
 
+void TimerQueue::schedule_timer(ObjectId id, Entry& entry) {
+  entry.is_scheduled = true;
+  get_clock(entry).timers.emplace(entry.clock_time_us, id);
+  if (entry.deadline_us) monotonic_clock_.timers.emplace(*entry.deadline_us, id);
+}
+
+void TimerQueue::unschedule_timer(ObjectId id, Entry& entry) {
+  if (!entry.is_scheduled) return;
+  entry.is_scheduled = false;
+  get_clock(entry).timers.extract({entry.clock_time_us, id});
+  if (entry.deadline_us) monotonic_clock_.timers.extract({*entry.deadline_us, id});
+}
+
 void TimerQueue::shift_game_timer(ObjectId id, Entry& entry, std::int64_t offset_us) {
-  game_clock_.timers.extract({entry.clock_time_us, id});
+  unschedule_timer(id, entry);
   entry.clock_time_us += offset_us;
-  game_clock_.timers.emplace(entry.clock_time_us, id);
+  schedule_timer(id, entry);
 }
 
 std::vector<ObjectId> TimerQueue::advance(Duration world_time, WallTime wall_time, Instant now) {
@@ -111,14 +124,27 @@ std::int64_t TimerQueue::get_remaining_us(const Entry& entry) const {
 }
 
 std::optional<TimerQueue::DueTimer> TimerQueue::find_due_timer(
-    ObjectId id, const proto::ScriptState& state) const {
-  if (state.timers().empty()) return std::nullopt;
-  const std::vector<Entry>& entries = entries_.at(id);
-  const auto earliest = std::ranges::min_element(
-      entries, {}, [&](const Entry& entry) { return get_remaining_us(entry); });
-  if (get_remaining_us(*earliest) > 0) return std::nullopt;
-  return DueTimer{state.timers(static_cast<int>(earliest - entries.begin())),
-                  get_due_time_us(*earliest)};
+    ObjectId id, const proto::ScriptState& state, std::uint64_t definition_version,
+    const std::function<bool(const DueTimer&)>& is_waiting) {
+  std::optional<DueTimer> earliest;
+  std::int64_t min_remaining_us = 1;
+  for (int index = 0; index < state.timers_size(); ++index) {
+    Entry& entry = entries_.at(id)[index];
+    const script::Timer& timer = state.timers(index);
+    const bool is_retry = script::needs_retry(timer, definition_version);
+    const std::int64_t remaining_us = get_remaining_us(entry);
+    if (!is_retry && remaining_us > 0) continue;
+    DueTimer due{timer, is_retry ? timer.due_time_us() : get_due_time_us(entry), entry.call_number};
+    if (is_waiting(due)) {
+      unschedule_timer(id, entry);
+    } else if (is_retry) {
+      return due;
+    } else if (remaining_us < min_remaining_us) {
+      min_remaining_us = remaining_us;
+      earliest = std::move(due);
+    }
+  }
+  return earliest;
 }
 
 bool TimerQueue::apply_adjustments(ObjectId id, proto::ScriptState& state) const {

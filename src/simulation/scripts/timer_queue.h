@@ -7,6 +7,7 @@
 // clock, whichever is first. A wall clock that is set back therefore delays none.
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "core/containers.h"
@@ -19,7 +20,8 @@ class TimerQueue {
  public:
   struct DueTimer {
     script::Timer timer;
-    std::int64_t due_time_us = 0;  // With its postponement.
+    std::int64_t due_time_us = 0;   // With its postponement.
+    std::uint64_t call_number = 0;  // A replacement or the next repetition has another.
   };
 
   void refresh_root(ObjectId id, const proto::ScriptState& state, Duration world_time, Instant now);
@@ -37,8 +39,11 @@ class TimerQueue {
   [[nodiscard]] std::vector<ObjectId> advance(Duration world_time, WallTime wall_time, Instant now);
 
   // For both, `state` is that of the root's latest refresh_root.
-  [[nodiscard]] std::optional<DueTimer> find_due_timer(ObjectId id,
-                                                       const proto::ScriptState& state) const;
+  // The first returns the earliest due timer whose call is not waiting, but a failed one of earlier
+  // scripts first. `advance` omits the waiting ones until the next refresh_root.
+  [[nodiscard]] std::optional<DueTimer> find_due_timer(
+      ObjectId id, const proto::ScriptState& state, std::uint64_t definition_version,
+      const std::function<bool(const DueTimer&)>& is_waiting);
   // Writes what the next owner could not derive: the postponement of game timers, and the remaining
   // time of wall timers after a regression of that clock. Returns whether `state` has changed.
   bool apply_adjustments(ObjectId id, proto::ScriptState& state) const;
@@ -59,12 +64,16 @@ class TimerQueue {
     std::optional<std::int64_t> arrival_time_us;  // World time; until the next postponement.
     std::optional<std::int64_t> deadline_us;      // Monotonic time; only for a wall timer.
     bool has_fired = false;
+    std::uint64_t call_number = 0;
+    bool is_scheduled = false;  // It is in the clocks' timers.
   };
   struct Clock {
     std::int64_t time_us = 0;
     std::multiset<std::pair<std::int64_t, ObjectId>> timers;
   };
 
+  void schedule_timer(ObjectId id, Entry& entry);
+  void unschedule_timer(ObjectId id, Entry& entry);
   void shift_game_timer(ObjectId id, Entry& entry, std::int64_t offset_us);
   [[nodiscard]] std::int64_t get_remaining_us(const Entry& entry) const;
   [[nodiscard]] Clock& get_clock(const Entry& entry) {
@@ -78,6 +87,7 @@ class TimerQueue {
   std::set<ObjectId> arrived_ids_;        // The roots of the entries with an arrival time.
   std::int64_t max_arrival_time_us_ = 0;  // No entry has a later one.
   std::int64_t skipped_us_ = 0;           // Less the slot regressions.
+  std::uint64_t last_call_number_ = 0;
   Clock game_clock_;
   Clock wall_clock_;
   Clock monotonic_clock_;

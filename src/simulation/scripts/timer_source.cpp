@@ -8,31 +8,60 @@ namespace {
 constexpr Duration max_unsaved_postponement = 250ms;
 constexpr std::size_t max_step_timer_byte_count = std::size_t{128} << 10U;
 
+RetryKey make_call_key(const TimerQueue::DueTimer& due) {
+  return {RetryKey::Type::timer, std::to_string(due.call_number)};
+}
+
+bool has_removed_timer(const game::Transaction& transaction,
+                       std::span<const script::Timer> timers) {
+  const Object* root = transaction.get_store().find(transaction.get_actor_id());
+  if (timers.empty() || root == nullptr) return false;
+  const proto::ScriptState state = script::get_script_state(*root);
+  return std::ranges::any_of(timers, [&](const script::Timer& timer) {
+    return std::ranges::none_of(state.timers(), [&](const script::Timer& saved) {
+      return saved.name() == timer.name() && saved.key() == timer.key() &&
+             saved.due_time_us() == timer.due_time_us();
+    });
+  });
+}
+
 }  // namespace
 
 void TimerSource::refresh_root(const Object& root, const RootScriptState& state) {
   if (get_runtime() == nullptr) return timers_.remove_root(root.id);
   const proto::ScriptState& saved = state.saved.script();
   index_timers(root.id, saved);
-  if (script::find_timer_to_retry(saved, context_.scripts.get_definition_version()) != nullptr)
-    due_ids_.insert(root.id);
+  for (const script::Timer& timer : saved.timers()) {
+    if (script::needs_retry(timer, context_.scripts.get_definition_version()))
+      due_ids_.insert(root.id);
+  }
 }
 
 Progress TimerSource::run_next_handler(const RootScriptState& state) {
   const proto::ScriptState& saved = state.saved.script();
   // An earlier handler may have changed the timers since refresh_root.
   index_timers(state.id, saved);
-  std::optional<TimerQueue::DueTimer> due = timers_.find_due_timer(state.id, saved);
-  if (const script::Timer* failed =
-          script::find_timer_to_retry(saved, context_.scripts.get_definition_version())) {
-    due = {*failed, failed->due_time_us()};
-  }
-  if (!state.is_up_to_date || !due) return Progress::idle;
+  if (!state.is_up_to_date) return Progress::idle;
+  std::vector<script::Timer> waiting_timers;
+  const std::optional<TimerQueue::DueTimer> due =
+      timers_.find_due_timer(state.id, saved, context_.scripts.get_definition_version(),
+                             [&](const TimerQueue::DueTimer& candidate) {
+                               if (!is_waiting(state.id, make_call_key(candidate))) return false;
+                               waiting_timers.push_back(candidate.timer);
+                               return true;
+                             });
+  if (!due) return Progress::idle;
   const TimerQueue::DueTimer& due_timer = *due;
-  const Progress progress =
-      run_once(state.id, "script_timer", [&](game::Transaction& transaction, script::Host& host) {
-        return get_runtime()->run_timer(transaction, host, due_timer.timer, due_timer.due_time_us);
-      });
+  const RetryKey call = make_call_key(due_timer);
+  const auto handler = [&](game::Transaction& transaction, script::Host& host) {
+    script::Outcome outcome =
+        get_runtime()->run_timer(transaction, host, due_timer.timer, due_timer.due_time_us);
+    // A timer may overtake one that was due earlier, but may not cancel or replace it.
+    if (!outcome.must_rerun && has_removed_timer(transaction, waiting_timers))
+      outcome.must_rerun = jobs_.get_background_jobs().await_older_jobs(state.id, call);
+    return outcome;
+  };
+  const Progress progress = run_once(state.id, "script_timer", call, handler);
   if (progress == Progress::advanced) timers_.mark_fired(state.id, due_timer.timer);
   return progress;
 }

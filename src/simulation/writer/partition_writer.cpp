@@ -45,6 +45,14 @@ bool PartitionWriter::is_available(ObjectId id) const {
          loans_.find_loan(id) != MessageId{};
 }
 
+std::uint64_t PartitionWriter::get_pose_version(ObjectId root) const {
+  if (const MessageId loan = loans_.find_loan(root); loan != MessageId{}) return to_number(loan);
+  const auto count = reposition_counts_.find(root);
+  const Object* object = store_.find(root);
+  return (object == nullptr ? 0 : to_number(object->epoch) << 32U) +
+         (count == reposition_counts_.end() ? 0 : count->second);
+}
+
 void PartitionWriter::index_pending_links(ObjectId id) {
   const Object* root = store_.find(id);
   if (root != nullptr && game::has_pending_links(*root->data)) {
@@ -337,7 +345,10 @@ void PartitionWriter::note_changed_root(const TouchedObject& touched) {
                             after != nullptr && (after->pose.position != object->pose.position ||
                                                  after->pose.instance != object->pose.instance),
                             !touched.before});
-  if (after != nullptr && changed_roots_.back().is_repositioned) pose_history_.restart_root(*after);
+  if (after != nullptr && changed_roots_.back().is_repositioned) {
+    pose_history_.restart_root(*after);
+    ++reposition_counts_[touched.id];
+  }
   if (unsent_roots_.insert(touched.id).second && touched.before) {
     proto::Fence& fence = *batch_.add_fences();
     fence.set_object(to_number(touched.id));

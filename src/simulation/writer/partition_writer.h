@@ -82,6 +82,9 @@ class PartitionWriter {
   [[nodiscard]] std::vector<ChangedRoot> take_changed_roots() {
     return std::exchange(changed_roots_, {});
   }
+  // Returns a number that changes when a transaction moves the root, or a loan brings a new copy.
+  [[nodiscard]] std::uint64_t get_pose_version(ObjectId root) const;
+  void release_root(ObjectId id) { reposition_counts_.erase(id); }
   // Returns the items that transactions have moved since the last call, and that had outdated
   // fields.
   [[nodiscard]] std::vector<ObjectId> take_outdated_items() {
@@ -146,6 +149,7 @@ class PartitionWriter {
   std::uint32_t clock_rate_permille_ = 1000;
   std::vector<ChangedRoot> changed_roots_;
   std::vector<ObjectId> outdated_items_;
+  HashMap<ObjectId, std::uint32_t> reposition_counts_;
 
   LoanTable loans_;
   CreationGate creation_gate_{context_, loans_};

@@ -12,7 +12,7 @@
 namespace nimbara::simulation {
 
 struct PartyPin {
-  static constexpr Duration max_duration = 1s;
+  static constexpr Duration first_duration = 1s;
 
   ObjectId root{};            // The waiting root.
   std::int64_t priority = 0;  // As in TargetRequest.
@@ -21,9 +21,15 @@ struct PartyPin {
   // The roots of which it can use only a stopped loan. It recalls any other loan of them.
   std::set<ObjectId> stopped_root_ids;
   // From the latest progress, so that a party in an unreachable shard does not block the others.
-  Duration duration = max_duration;
+  Duration duration = first_duration;
+  Duration max_duration = 32s;
 
-  void record_progress(Instant now) { expiry_time = now + duration; }
+  // Progress after the expiry doubles the duration, so it gathers its parties on slow links too.
+  void record_progress(Instant now) {
+    if (expiry_time != Instant{} && now >= expiry_time)
+      duration = std::min(2 * duration, max_duration);
+    expiry_time = now + duration;
+  }
   // For the time in which `root` is locked, and can't ask for its parties.
   void postpone_expiry(Instant now) {
     if (now < expiry_time) record_progress(now);

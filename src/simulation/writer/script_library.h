@@ -30,7 +30,7 @@ class ScriptLibrary {
   // Writes to the node's log, at a limited rate.
   void report_error(const std::string& error, Instant now);
 
-  // A key never changes its owner, so an entry is right for as long as that object exists.
+  // An entry is right only while that object exists and has the key.
   void remember_key_owner(const std::string& key, ObjectId owner);
   [[nodiscard]] ObjectId get_key_owner(const std::string& key) const;
 

@@ -8,6 +8,7 @@
 #include "simulation/clock/world_clock.h"
 #include "simulation/writer/handler_profiler.h"
 #include "simulation/writer/outbox.h"
+#include "simulation/writer/query_scheduler.h"
 #include "simulation/writer/script_library.h"
 
 namespace nimbara::simulation {
@@ -33,7 +34,10 @@ struct SessionContext {
   std::uint64_t terrain_version = 0;
   game::Content content{definition};  // That of the running scripts.
   ScriptLibrary scripts;
-  bool are_gateways_overloaded = false;  // As in the latest HeartbeatReply.
+  QueryScheduler queries{outbox};
+  std::uint64_t job_count = 0;
+  std::set<std::uint32_t> held_counters;  // As in HeldIds.
+  bool are_gateways_overloaded = false;   // As in the latest HeartbeatReply.
   Duration log_delay{};        // StepWindow::get_log_delay of the partition that was polled last.
   int notice_batch_count = 0;  // As in SimulationNodeOptions.
   std::uint64_t target_request_count = 0;

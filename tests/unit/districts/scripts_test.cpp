@@ -224,6 +224,15 @@ TEST_P(ScriptsTest, PartiesStayWhileOthersAreFetchedOverSlowLinks) {
   }
 }
 
+TEST_P(ScriptsTest, HandlerWithTwoLoansFinishesOnVerySlowLinks) {
+  for (const Replica& replica : replicas) replica.host->background_delay = {400ms, 400ms};
+  cluster.run_for(3s);
+  const std::string others =
+      fmt::format("list {{ elements {{ object: {} }} elements {{ object: {} }} }}",
+                  to_number(characters_[6]), to_number(characters_[7]));
+  EXPECT_EQ(run_script(characters_[4], "rotate", others), proto::RESULT_OK);
+}
+
 TEST_P(ScriptsTest, EveryHandlerCommitsOnceWhileNodesAndLeadersFail) {
   const ObjectId bank = open_bank(characters_[0]);
   const CityInventory expected_inventory = count_inventory();

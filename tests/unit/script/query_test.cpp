@@ -26,8 +26,8 @@ class QueryTest : public RuntimeFixture {
         "done");
   }
 
-  const proto::IndexPage* request_page(const std::string& /*handler*/,
-                                       const proto::IndexQuery& query) override {
+  const proto::IndexPage* request_page(const proto::IndexQuery& query,
+                                       const RunPrefix& /*prefix*/) override {
     std::vector<proto::IndexEntry> entries;
     for (const Object& object : saved_objects_) {
       const auto key = object.id == ObjectId{} ? std::nullopt : make_query_key(query, object);

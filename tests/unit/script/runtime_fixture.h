@@ -18,14 +18,15 @@ using testing::HasSubstr;
 class RuntimeFixture : public game::RulesFixture, public Host {
  protected:
   bool request_object(ObjectId id) override { return remote_ids_.contains(id); }
-  std::optional<ObjectId> request_key_owner(const std::string& key) override {
+  std::optional<ObjectId> request_key_owner(const std::string& key,
+                                            const RunPrefix& /*prefix*/) override {
     return key == "pending" ? std::nullopt : std::optional{key == "shop" ? game::shop : ObjectId{}};
   }
   const ObjectStore* request_ghosts(const Pose& /*center*/, std::int32_t /*radius*/) override {
     return &ghosts_;
   }
-  const proto::IndexPage* request_page(const std::string& /*handler*/,
-                                       const proto::IndexQuery& /*query*/) override {
+  const proto::IndexPage* request_page(const proto::IndexQuery& /*query*/,
+                                       const RunPrefix& /*prefix*/) override {
     return nullptr;
   }
   void request_later_definition() override {}

@@ -36,7 +36,12 @@ void FakeLeader::handle_message(ConnectionId connection, std::string_view bytes)
   }
   if (peer.session == SessionId{}) return;
   if (message.has_heartbeat()) handle_heartbeat(peer, message.heartbeat());
-  if (message.has_target_request()) handle_target_request(peer.session, message.target_request());
+  if (message.has_target_request()) {
+    ++target_request_count;
+    handle_target_request(peer.session, message.target_request());
+  }
+  if (message.has_index_request())
+    index_requests.emplace_back().ParseFromString(message.index_request());
   for (const proto::Input& input : message.inputs().inputs()) {
     returned_inputs_.emplace_back(environment_.get_time(), input);
   }
@@ -45,6 +50,14 @@ void FakeLeader::handle_message(ConnectionId connection, std::string_view bytes)
     *record.mutable_session_record() = message.session_record();
     propose(record);
   }
+}
+
+void FakeLeader::answer_index_request(SessionId session, std::uint64_t request_number) {
+  proto::IndexReply reply;
+  reply.set_request_number(request_number);
+  proto::FromReplica message;
+  message.set_index_reply(reply.SerializeAsString());
+  send_to_session(session, message);
 }
 
 void FakeLeader::handle_disconnect(ConnectionId connection) { peers_.erase(connection); }

@@ -6,6 +6,7 @@
 
 #include "authority/apply/authority.h"
 #include "core/process.h"
+#include "protocol/index.pb.h"
 #include "protocol/peer.pb.h"
 #include "tests/support/empty_authority.h"
 
@@ -29,6 +30,8 @@ class FakeLeader final : public Process {
 
   void propose(proto::Record record);
   void send_to_session(SessionId session, const proto::FromReplica& message);
+  // Answers an element of index_requests with an empty page.
+  void answer_index_request(SessionId session, std::uint64_t request_number);
   void route_input(const proto::Input& input);
   // Starts a new term that has lost the uncommitted records, with the world clock set back.
   void change_term(Duration clock_regression);
@@ -44,6 +47,8 @@ class FakeLeader final : public Process {
   Duration commit_delay = 2ms;
   bool withholds_target_replies = false;
   std::vector<proto::FromReplica> withheld_target_replies;
+  std::size_t target_request_count = 0;
+  std::vector<proto::IndexRequest> index_requests;  // It answers none by itself.
 
  private:
   struct Peer {

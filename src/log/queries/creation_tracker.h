@@ -1,0 +1,47 @@
+// The objects whose on_create a query waits for. It wakes the dormant ones, because only a node can
+// run that handler.
+#pragma once
+
+#include <map>
+
+#include "log/pipeline/dormant_waker.h"
+
+namespace nimbara::shard {
+
+// Only the scripts know which types have an on_create. So it starts with a type's first such query,
+// by a scan of the index, and again after each edit.
+class CreationTracker {
+ public:
+  CreationTracker(const Authority& authority, DormantWaker& waker, const RecordProposer& proposer)
+      : authority_(authority), waker_(waker), proposer_(proposer) {}
+
+  void handle_applied(const ApplyResult& result);
+  // Returns the number of the type's latest uninitialized object, or no value during the scan.
+  [[nodiscard]] std::optional<std::uint64_t> find_last_number(const proto::IndexSchema& schema);
+  // Returns whether every object of the type up to `number` has run its on_create, or has left.
+  [[nodiscard]] bool has_initialized(const proto::IndexSchema& schema, std::uint64_t number) const;
+  // Call it while a query waits.
+  [[nodiscard]] Instant poll(Instant now);
+
+ private:
+  struct TrackedType {
+    proto::IndexSchema schema;
+    std::optional<std::string> next_key;    // The position of the scan.
+    std::map<std::uint64_t, ObjectId> ids;  // By number, in the order of their discovery.
+    HashMap<ObjectId, std::uint64_t> numbers;
+    std::uint64_t last_woken_number = 0;
+  };
+
+  void examine_object(TrackedType& type, ObjectId id);
+  void continue_scan(TrackedType& type);
+  void wake_objects(TrackedType& type);
+
+  const Authority& authority_;
+  DormantWaker& waker_;
+  const RecordProposer& proposer_;
+  std::map<std::string, TrackedType, std::less<>> types_;  // By name.
+  std::uint64_t last_number_ = 0;
+  Instant next_wake_time_;
+};
+
+}  // namespace nimbara::shard

@@ -1,0 +1,95 @@
+// The requests of many handlers that wait at once.
+#include "tests/unit/simulation/script_fixture.h"
+
+namespace nimbara::simulation {
+namespace {
+
+constexpr std::size_t timer_count = 2'000;
+
+class WaitingHandlerTest : public ScriptFixture {
+ protected:
+  // Each of timer_count signs evaluates `expression` in a timer.
+  void start_timers(const std::string& expression) {
+    start_with_script(R"(
+      nimbara.define_action('create_signs', function()
+        for _ = 1, 500 do
+          local sign = nimbara.create_object('sign', {position = {x = 100, y = 100}})
+          nimbara.set_timer(sign, 'refresh', 1)
+        end
+      end)
+      nimbara.define_action('list', function() nimbara.list_online_players{channel = 'player'} end)
+      nimbara.define_action('look_up', function(actor) nimbara.set_timer(actor, 'look_up', 0) end)
+      nimbara.on_timer('look_up', function() nimbara.find_by_key('bank') end)
+      nimbara.on_timer('refresh', function(sign)
+        local _ = )" + expression +
+                      R"(
+        nimbara.emit_event('refreshed')
+      end))");
+    for (std::size_t count = 0; count < timer_count; count += 500)
+      ASSERT_EQ(run_action(alice_, make_script_action("create_signs")), proto::RESULT_OK);
+  }
+
+  [[nodiscard]] std::vector<proto::IndexRequest>& get_requests() const {
+    return get_leader().index_requests;
+  }
+
+  void answer_requests() {
+    run_on_leader([session = get_session("west")](FakeLeader& leader) {
+      for (const proto::IndexRequest& request : std::exchange(leader.index_requests, {}))
+        leader.answer_index_request(session, request.request_number());
+    });
+    cluster_.run_for(60ms);
+  }
+};
+
+TEST_F(WaitingHandlerTest, QueriesInFlightAreLimitedAndAllFinish) {
+  start_timers("nimbara.list_online_players()");
+  cluster_.run_for(5s);
+  EXPECT_LE(get_requests().size(), 8U) << "the size of a page is still unknown";
+  std::size_t request_count = 0;
+  while (!get_requests().empty()) {
+    ASSERT_LE(get_requests().size(), 128U);
+    request_count += get_requests().size();
+    answer_requests();
+  }
+  EXPECT_EQ(request_count, timer_count);
+  EXPECT_EQ(collect_event_names().size(), timer_count);
+}
+
+TEST_F(WaitingHandlerTest, QueryIsRepeatedOnlyForANewLeader) {
+  start_timers("nimbara.find_by_key('sign:' .. sign.id)");
+  cluster_.run_for(5s);
+  ASSERT_EQ(get_requests().size(), 128U);
+  run_on_leader([](FakeLeader& leader) { leader.change_term({}); });
+  cluster_.run_for(5s);
+  ASSERT_EQ(get_requests().size(), 256U);
+  EXPECT_EQ(get_requests()[128].request_number(), get_requests()[0].request_number());
+}
+
+TEST_F(WaitingHandlerTest, ActionsAndOtherSourcesPassQueuedQueries) {
+  start_timers("nimbara.list_online_players()");
+  cluster_.run_for(2s);
+  get_requests().clear();
+  ASSERT_EQ(run_action(alice_, make_script_action("look_up")), proto::RESULT_OK);
+  cluster_.run_for(100ms);
+  send_input(
+      make_action_input(alice_, get_last_action_sequence(alice_) + 1, make_script_action("list")));
+  cluster_.run_for(100ms);
+  ASSERT_EQ(get_requests().size(), 2U);
+  EXPECT_EQ(get_requests()[1].query().online_channel(), "player");
+}
+
+TEST_F(WaitingHandlerTest, RequestsForObjectsHaveABoundedRate) {
+  start_timers("nimbara.get_object(1 << 40).is_accessible");
+  get_leader().withholds_target_replies = true;
+  cluster_.run_for(10s);
+  get_leader().target_request_count = 0;
+  cluster_.run_for(1s);
+  EXPECT_LE(get_leader().target_request_count, 2 * 256U * 100);
+  get_leader().withholds_target_replies = false;
+  cluster_.run_for(1s);
+  EXPECT_EQ(collect_event_names().size(), timer_count);
+}
+
+}  // namespace
+}  // namespace nimbara::simulation
