@@ -235,11 +235,12 @@ TEST_F(ScriptFailureTest, EveryZoneChangeRunsAfterAHandlerHasWaited) {
     expected_names.emplace_back(is_entering ? "enter" : "leave");
   }
   ASSERT_THAT(collect_event_names(), ElementsAre());
-  run_on_leader([session = get_session("west")](FakeLeader& leader) {
-    leader.send_to_session(
-        session, script::parse_text<proto::FromReplica>("key_reply { key: 'treasury' object: 1 }"));
-  });
-  cluster_.run_for(500ms);
+  for (int index = 0; index < 20; ++index) {
+    run_on_leader([session = get_session("west")](FakeLeader& leader) {
+      leader.answer_index_request(session, leader.index_requests.back().request_number());
+    });
+    cluster_.run_for(25ms);
+  }
   EXPECT_EQ(collect_event_names(), expected_names);
 }
 
