@@ -69,10 +69,9 @@ void send_command(Transaction& transaction, const Staff& staff) {
       staff);
 }
 
-// No erasure could find these entries of the history, which name no character.
+// No erasure could find the reason in this entry of the history, which names no character.
 void emit_anonymous_action(Transaction& transaction, Staff staff) {
   staff.mutable_command()->clear_reason();
-  transaction.get_record().clear_arguments();
   emit_staff_event(transaction, "staff_action", staff, proto::RESULT_OK);
 }
 

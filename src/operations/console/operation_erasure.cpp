@@ -67,6 +67,7 @@ void OperationLog::erase_personal_data(const std::set<ObjectId>& characters,
                         "detail = iif(command = 'invoke', NULL, detail) WHERE id = ?");
   for (auto& [id, action] : actions) {
     if (action.has_staff()) action.mutable_staff()->set_reason("erased");
+    if (action.has_staff()) action.mutable_staff()->clear_account();
     if (action.has_script()) action.mutable_script()->clear_arguments();
     update.run(history::Blob{action.SerializeAsString()}, id);
   }

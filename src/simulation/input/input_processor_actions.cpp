@@ -386,7 +386,9 @@ ObjectId InputProcessor::choose_requester(ObjectId id, const game::ParsedAction&
 bool InputProcessor::execute_action(ObjectId id, const proto::Input::Action& input,
                                     const game::ParsedAction& parsed, bool is_scripted) {
   const auto record_result = [&](game::Transaction& transaction, proto::ActionResult result) {
-    if (input.action().size() <= game::max_action_byte_count) {
+    // No erasure could find an account's name in an entry that names no character.
+    if (input.action().size() <= game::max_action_byte_count &&
+        parsed.action.staff().account().empty()) {
       transaction.get_record().set_arguments(input.action());
     }
     result.set_sequence(input.sequence());
