@@ -37,9 +37,13 @@ A version is at least the wall time. That orders nothing; it only keeps a forced
 A scan at the upgrade would unpack every dormant character of every shard, and imports would still need a second path. The leader
 instead completes a row when it first needs it. That is safe because no new transaction changes a character's ban or deletion without a row.
 
+That alone lost a promise once per user: a further character that had played before could no longer log in while the first one's district
+was down. So each leader also visits the account keys once, and completes the rows that need no wake.
+
 ## Costs
 
 - Bans, unbans, the allowlist and `undelete` wait while shard 0 is down. `kick` does not, and nobody can log in then.
-- A stored user's first login or command after the upgrade needs the districts of all of its characters, and one record.
+- A stored user's row needs the districts of all of its characters once, and one record.
+- Each new leader of shard 0 lists the account keys in one step, 2 s after its start. Not measured.
 - A new user's first login takes one more round trip to shard 0.
 - Shard 0 keeps a row in memory for each user that has logged in. Its size was not measured.

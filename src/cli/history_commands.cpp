@@ -94,6 +94,23 @@ void print_history_notes(const std::vector<history::ShardProgress>& shards,
   std::cout << fmt::format("Recorded up to {}.\n", format_time(earliest->time_us));
 }
 
+// The database does not say which of a user's characters are deleted.
+void require_single_character(const history::HistoryReader& reader, const std::string& text,
+                              ObjectId first_id) {
+  const std::string account{parse_account_key(text).value_or(AccountKey{text}).account};
+  if (text.find(character_number_separator) != std::string::npos ||
+      reader.resolve_object(make_account_key(account)) != first_id) {
+    return;
+  }
+  std::string choices = fmt::format("id:{}", to_number(first_id));
+  std::uint32_t number = 2;
+  for (; const auto id = reader.resolve_object(make_account_key(account, number)); ++number)
+    choices += fmt::format(", id:{}", to_number(*id));
+  if (number == 2) return;
+  throw std::runtime_error(fmt::format("account \"{}\" has several characters; use one of {}",
+                                       make_printable(account), choices));
+}
+
 }  // namespace
 
 std::vector<std::string> get_first_shard_addresses(const AdministratorAccess& cluster) {
@@ -135,6 +152,7 @@ void run_history(const HistoryArguments& arguments) {
     throw std::runtime_error(fmt::format("the history has no account or unique key \"{}\"",
                                          make_printable(arguments.object)));
   }
+  require_single_character(reader, arguments.object, *object);
   const std::vector<history::ShardProgress> shards = reader.read_progress();
   std::vector<Entry> entries = reader.read_object_history(
       {.object = *object, .since_us = arguments.since_us, .limit = arguments.limit + 1});

@@ -50,7 +50,8 @@ void CharacterManager::advance_request(Instant now) {
     request.mutable_listing();
     return send_request(std::move(request));
   }
-  const std::vector<Character> characters = read_characters();
+  std::vector<Character> characters = read_characters();
+  await_updates(characters, now);
   const bool is_complete = std::ranges::count(characters, nullptr, &Character::object) == 0;
   if ((!is_complete && now < *read_deadline_) || !check_access()) return;
   if (is_applied()) return send_list(characters);
@@ -60,7 +61,7 @@ void CharacterManager::advance_request(Instant now) {
         CloseMessage::REASON_UNAVAILABLE,
         "the district of one of the user's characters does not answer");
   }
-  send_change(now);
+  send_change(characters, now);
 }
 
 // A character that the row lacks decides for itself.
@@ -82,6 +83,25 @@ std::vector<CharacterManager::Character> CharacterManager::read_characters() con
     if (!is_character_deleted) characters.push_back({id, number, object});
   }
   return characters;
+}
+
+void CharacterManager::await_updates(std::span<Character> characters, Instant now) {
+  const bool is_refresh_due = now >= refresh_time_;
+  for (Character& character : characters) {
+    if (character.object == nullptr || !game::is_logged_out(*character.object) ||
+        game::get_controller_state(*character.object->data).user().refreshed_type_revision() >=
+            context_.definition.get_character_revision()) {
+      continue;
+    }
+    character.object = nullptr;
+    if (!is_refresh_due) continue;
+    refresh_time_ = now + context_.feeds.links.get_timing().input_resend_interval;
+    ShardFeed& feed = context_.feeds.links.open_feed(
+        context_.feeds.world.get_mirror().get_holder_shard(character.id));
+    proto::Input& input = *feed.input_message.mutable_inputs()->add_inputs();
+    input.set_character(to_number(character.id));
+    input.mutable_refresh();
+  }
 }
 
 bool CharacterManager::check_access() {
@@ -112,13 +132,20 @@ ObjectId CharacterManager::find_created_character() const {
   return {};
 }
 
-void CharacterManager::send_change(Instant now) {
+void CharacterManager::send_change(std::span<const Character> characters, Instant now) {
   const proto::CharacterRequest::Create& create = request_.create();
   if (request_.has_create() && create.creation_id() == 0)
     return channel_.close_connection(CloseMessage::REASON_PROTOCOL_ERROR, "creation_id is 0");
   if (request_.has_create() && !is_valid_name(create.name())) {
     return refuse_request(
         fmt::format("a name needs 1 to {} bytes of printable text", game::max_name_byte_count));
+  }
+  // The character would refuse it too, but only after a change of the row.
+  const auto deleted =
+      std::ranges::find(characters, ObjectId{request_.delete_character()}, &Character::id);
+  if (deleted != characters.end()) {
+    const std::string obstacle = game::find_deletion_obstacle(*deleted->object);
+    if (!obstacle.empty()) return refuse_request(obstacle);
   }
   if (!try_send_request(now)) return;
   proto::AccountRequest request;

@@ -32,11 +32,13 @@ class CharacterManager {
 
   // Without the deleted ones.
   [[nodiscard]] std::vector<Character> read_characters() const;
+  // Treats an offline character as absent until a node has updated it to the present definition.
+  void await_updates(std::span<Character> characters, Instant now);
   [[nodiscard]] bool check_access();
   // Returns whether the row shows the effect of the request.
   [[nodiscard]] bool is_applied() const;
   [[nodiscard]] ObjectId find_created_character() const;
-  void send_change(Instant now);
+  void send_change(std::span<const Character> characters, Instant now);
   void send_request(proto::AccountRequest request);
   [[nodiscard]] bool try_send_request(Instant now);
   void send_list(std::span<const Character> characters);
@@ -54,6 +56,7 @@ class CharacterManager {
   std::optional<Instant> read_deadline_;  // Absent until shard 0 has answered.
   TopicSet topics_{context_.feeds.world.get_mirror()};
   Instant request_time_ = Instant::min();
+  Instant refresh_time_ = Instant::min();
   std::uint64_t deletion_nonce_ = context_.environment.draw_random_number() | 1U;
 };
 

@@ -1,11 +1,16 @@
 #include "gateway/connection/installed_definition.h"
 
+#include "game/transaction/content.h"
 #include "gateway/connection/access_control.h"
 #include "protocol/codec/client_definition.h"
+#include "protocol/codec/field_values.h"
 
 namespace nimbara::gateway {
 
 bool InstalledDefinition::install_definition(const proto::WorldDefinition& full_definition) {
+  const game::Content content(full_definition);
+  const proto::TypeDefinition* character_type = content.find_type(character_type_name);
+  character_revision_ = character_type == nullptr ? 0 : character_type->revision();
   proto::WorldDefinition message = make_client_definition(full_definition);
   if (is_installed() && message_.SerializeAsString() == message.SerializeAsString()) return false;
   message_ = std::move(message);

@@ -27,6 +27,7 @@ class InstalledDefinition {
   [[nodiscard]] const proto::WorldDefinition& get_message() const { return message_; }
   [[nodiscard]] const ViewPolicy& get_policy() const { return policy_; }
   [[nodiscard]] bool is_allowlist_required() const { return is_allowlist_required_; }
+  [[nodiscard]] std::uint32_t get_character_revision() const { return character_revision_; }
   [[nodiscard]] ClientWorldFields& get_world_fields() { return world_fields_; }
   [[nodiscard]] const ClientWorldFields& get_world_fields() const { return world_fields_; }
 
@@ -38,6 +39,7 @@ class InstalledDefinition {
   game::Terrain terrain_{proto::WorldDefinition{}};
   ViewPolicy policy_;
   bool is_allowlist_required_ = false;
+  std::uint32_t character_revision_ = 0;  // TypeDefinition.revision, which clients don't get.
 };
 
 }  // namespace nimbara::gateway

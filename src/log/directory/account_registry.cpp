@@ -88,7 +88,7 @@ bool AccountRegistry::answer_request(ConnectionId connection, const proto::Accou
   proto::FromReplica message = make_account_reply(request.account(), request.request(), state);
   proto::AccountReply& reply = *message.mutable_account_reply();
   reply.set_index(to_number(authority_.get_metadata().index));
-  if (!state.is_row_complete()) users_.request_completion(request.account());
+  if (!state.is_row_complete()) users_.request_completion(request.account(), /*may_wake=*/true);
   const auto prepare_reply = [&] {
     if (request.has_listing()) return true;
     if (!state.is_row_complete()) return false;
@@ -133,7 +133,8 @@ bool AccountRegistry::create_character(const proto::AccountRequest& request,
   row.set_is_kind_decided(true);
   row.mutable_access()->set_is_service(is_service_login(request));
   proto::Record record;
-  *record.mutable_claim_key() = add_character(row, account, creation_id, now_us);
+  *record.mutable_claim_key() =
+      add_character(row, account, creation_id, *metadata.definition, now_us);
   record.mutable_claim_key()->set_public_state(request.creation().public_state());
   users_.propose_change(account, std::move(record));
   return false;

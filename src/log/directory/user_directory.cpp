@@ -65,8 +65,10 @@ void UserDirectory::propose_change(const std::string& account, proto::Record rec
   proposer_.propose(std::move(record));
 }
 
-void UserDirectory::request_completion(const std::string& account) {
-  schedule_job(account).completion_deadline = environment_.get_time() + completion_timeout;
+void UserDirectory::request_completion(const std::string& account, bool may_wake) {
+  Job& job = schedule_job(account);
+  job.completion_deadline = environment_.get_time() + completion_timeout;
+  job.may_wake |= may_wake;
 }
 
 void UserDirectory::handle_report(const proto::CharacterReport& report) {
@@ -193,7 +195,8 @@ std::optional<proto::Record> UserDirectory::complete_account(const std::string& 
       return std::nullopt;
     }
     proto::Record record;
-    *record.mutable_claim_key() = add_character({}, account, /*creation_id=*/0, get_wall_time_us());
+    *record.mutable_claim_key() = add_character(
+        {}, account, /*creation_id=*/0, *authority_.get_metadata().definition, get_wall_time_us());
     return record;
   }
   const auto is_known = [&](ObjectId id) {
@@ -201,7 +204,13 @@ std::optional<proto::Record> UserDirectory::complete_account(const std::string& 
   };
   if (state.is_row_complete() || !std::ranges::all_of(state.characters, is_known))
     return std::nullopt;
-  return make_record(make_row_change(complete_row(state, job.reports, get_wall_time_us())));
+  const proto::UserRow row = complete_row(state, job.reports, get_wall_time_us());
+  const auto needs_copy = [&](const Character& character) {
+    return character.saved_version() < row.version();
+  };
+  if (!job.may_wake && job.commands.empty() && std::ranges::any_of(row.characters(), needs_copy))
+    return std::nullopt;
+  return make_record(make_row_change(row));
 }
 
 // The message keeps the result, so that no later leader applies the command again.

@@ -22,7 +22,8 @@ class UserDirectory {
   // `record` is a ClaimKey or a ChangeUser of `account`, which is not changing.
   void propose_change(const std::string& account, proto::Record record);
   // Starts to add the characters that the account's row lacks. Repeat it until the row is complete.
-  void request_completion(const std::string& account);
+  // Without `may_wake`, it saves no row whose characters would need new copies.
+  void request_completion(const std::string& account, bool may_wake);
   // Returns the accounts whose changes were applied or rejected since the last call.
   [[nodiscard]] std::set<std::string> take_changed_accounts() {
     return std::exchange(changed_accounts_, {});
@@ -45,6 +46,7 @@ class UserDirectory {
     std::deque<MessageId> commands;  // In the order of their arrival.
     CharacterReports reports;        // Those that the row does not reflect yet.
     bool is_changing = false;
+    bool may_wake = false;
     Instant completion_deadline;  // The row's completion is abandoned at this time.
     Instant query_time;
     Duration query_interval{};

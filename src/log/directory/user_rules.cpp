@@ -68,7 +68,8 @@ std::string find_deletion_error(const proto::UserRow& row, ObjectId character) {
 }
 
 proto::ClaimKey add_character(proto::UserRow row, const std::string& account,
-                              std::uint64_t creation_id, std::int64_t now_us) {
+                              std::uint64_t creation_id, const proto::WorldDefinition& definition,
+                              std::int64_t now_us) {
   if (!row.characters().empty() && !row.requires_tickets()) {
     row.set_requires_tickets(true);
     raise_version(row, now_us);
@@ -82,6 +83,11 @@ proto::ClaimKey add_character(proto::UserRow row, const std::string& account,
   proto::ControllerState state;
   if (row.version() != 0) write_user_copy(make_user_copy(row, character), state);
   if (creation_id != 0) state.mutable_user()->set_creation_id(creation_id);
+  if (proto::ServerState server_state;
+      server_state.ParseFromString(definition.new_character().server_state()) &&
+      server_state.type_revision() != 0) {
+    state.mutable_user()->set_refreshed_type_revision(server_state.type_revision());
+  }
   proto::ClaimKey claim;
   claim.set_key(make_account_key(account, number));
   claim.set_controller_state(state.SerializeAsString());
@@ -136,12 +142,22 @@ proto::UserRow complete_row(const AccountState& account, const CharacterReports&
     character.set_number(account.numbers[index++]);
   }
   if (row.revision() == 0) adopt_access(row, new_reports);
-  if (row.characters_size() == 1) {
-    row.mutable_characters(0)->set_saved_version(row.version());
+  if (row.characters_size() > 1) {
+    row.set_requires_tickets(true);
+    row.set_is_kind_decided(true);
+  }
+  const auto has_current_copy = [&](const Report* report) {
+    proto::Access access = get_user_access(report->access());
+    access.set_is_service(row.access().is_service());
+    return report->user().row_version() == row.version() &&
+           requires_ticket(report->user()) == row.requires_tickets() &&
+           access.SerializeAsString() == row.access().SerializeAsString();
+  };
+  if (account.row.revision() == 0 && std::ranges::all_of(new_reports, has_current_copy)) {
+    for (Character& character : *row.mutable_characters())
+      character.set_saved_version(row.version());
     return row;
   }
-  row.set_requires_tickets(true);
-  row.set_is_kind_decided(true);
   raise_version(row, now_us);
   if (row.access().ban_expiry_wall_time_us() > now_us) row.set_ban_version(row.version());
   return row;

@@ -18,7 +18,9 @@ using CharacterReports = std::map<ObjectId, proto::CharacterReport::Entry>;
 
 // Appends a character with id 0, and returns the ClaimKey that registers it.
 [[nodiscard]] proto::ClaimKey add_character(proto::UserRow row, const std::string& account,
-                                            std::uint64_t creation_id, std::int64_t now_us);
+                                            std::uint64_t creation_id,
+                                            const proto::WorldDefinition& definition,
+                                            std::int64_t now_us);
 void start_deletion(proto::UserRow& row, ObjectId character, std::uint64_t nonce,
                     const std::string& claims, std::int64_t now_us);
 // Changes the row only if it returns RESULT_OK.

@@ -180,7 +180,8 @@ void InputRouter::route_input(proto::Input input) {
   const Object* character = authority_.get_store().find(ObjectId{input.character()});
   if (character == nullptr) return;
   if (character->session == SessionId{}) {
-    if ((input.has_login() || input.has_revocation() || input.has_user_copy()) &&
+    if ((input.has_login() || input.has_revocation() || input.has_user_copy() ||
+         input.has_refresh()) &&
         waker_.wake_if_dormant(*character)) {
       waiting_logins_[character->id] = std::move(input);
     }

@@ -24,6 +24,7 @@ DistrictService::DistrictService(Environment& environment, const Authority& auth
       slots_(authority, peers, proposer),
       slot_reporter_(authority, links_, router, slots_),
       users_(environment, authority, proposer, slots_),
+      user_migrator_(authority, users_, environment.get_time()),
       character_reporter_(authority, links_, router, users_),
       relay_(authority, events, links_),
       world_fields_(authority, peers, sessions, links_, proposer),
@@ -121,8 +122,9 @@ void DistrictService::subscribe_components(RecordSubscribers& subscribers) {
 Instant DistrictService::poll(Instant now) {
   searcher_.erase_abandoned_searches(now);
   const Instant local_deadline =
-      std::min({character_reporter_.poll(now), slot_reporter_.poll(now), slots_.poll(now),
-                claims_.poll(now), filler_.poll(now), migrations_.poll(now), queries_.poll(now)});
+      std::min({user_migrator_.poll(now), character_reporter_.poll(now), slot_reporter_.poll(now),
+                slots_.poll(now), claims_.poll(now), filler_.poll(now), migrations_.poll(now),
+                queries_.poll(now)});
   if (get_shard_count(*authority_.get_metadata().definition) == 1) return local_deadline;
   relay_.poll();
   const Instant deadline =

@@ -6,6 +6,7 @@
 #include "log/directory/key_directory.h"
 #include "log/directory/pool_agent.h"
 #include "log/directory/slot_reporter.h"
+#include "log/directory/user_migrator.h"
 #include "log/districts/definition_sync.h"
 #include "log/districts/event_relay.h"
 #include "log/districts/import_receiver.h"
@@ -74,6 +75,7 @@ class DistrictService {
   SlotAllocator slots_;
   SlotReporter slot_reporter_;
   UserDirectory users_;
+  UserMigrator user_migrator_;
   CharacterReporter character_reporter_;
   EventRelay relay_;
   WorldFieldRelay world_fields_;

@@ -74,6 +74,7 @@ bool InputProcessor::handle_input(proto::Input& input) {
   if (entry == controllers_.end()) return false;
   auto& [id, controller] = *entry;
   const Object& character = writer_.get_store().get(id);
+  if (input.has_refresh()) return true;
   if (input.has_revocation() || input.has_user_copy()) {
     if (!writer_.is_locked(character)) {
       change_login(id, controller, input);

@@ -104,6 +104,8 @@ void Partition::adopt_objects(std::vector<Object> objects, Slot covered_slot, Mo
 }
 
 bool Partition::handle_input(proto::Input& input) {
+  if (input.has_refresh() && inputs_.get_controllers().contains(ObjectId{input.character()}))
+    fields_.confirm_update(ObjectId{input.character()});
   const ObjectId login_character{input.has_login() ? input.character() : 0};
   if (inputs_.is_login_applicable(input)) scripts_.prepare_login(login_character);
   if (!inputs_.handle_input(input)) return false;

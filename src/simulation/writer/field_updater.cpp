@@ -3,6 +3,7 @@
 #include "core/planted_bugs.h"
 #include "game/actions/trade.h"
 #include "game/transaction/custom_fields.h"
+#include "game/transaction/objects.h"
 
 namespace nimbara::simulation {
 namespace {
@@ -72,6 +73,23 @@ void FieldUpdater::update_with_contents(ObjectId root, Instant deadline) {
   };
   update_fully(root);
   std::ranges::for_each(writer_.get_store().collect_contents(root), update_fully);
+}
+
+void FieldUpdater::confirm_update(ObjectId character) {
+  const Object& object = writer_.get_store().get(character);
+  const std::uint32_t revision = game::get_server_state(*object.data).type_revision();
+  proto::ControllerState state = game::get_controller_state(*object.data);
+  const bool awaits_migration =
+      game::needs_migration(context_.content, object) &&
+      (context_.scripts.get_runtime() == nullptr || find_final_count({character}));
+  if (awaits_migration || writer_.is_locked(object) ||
+      state.user().refreshed_type_revision() == revision) {
+    return;
+  }
+  state.mutable_user()->set_refreshed_type_revision(revision);
+  writer_.run_transaction(character, "update_fields", [&](game::Transaction& transaction) {
+    transaction.set_state(character, state);
+  });
 }
 
 bool FieldUpdater::has_pending_updates() {

@@ -34,6 +34,8 @@ class FieldUpdater {
   // Call it before a client can see `root`. Migrations that would start after `deadline` stay
   // queued.
   void update_with_contents(ObjectId root, Instant deadline);
+  // Saves UserState.refreshed_type_revision, unless the character still awaits its update.
+  void confirm_update(ObjectId character);
   // Returns whether an object awaits its examination, or a visible root its unlock.
   [[nodiscard]] bool has_pending_updates();
   // Returns whether clients see `root`, and it or its contents await an update.

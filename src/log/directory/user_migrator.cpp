@@ -1,0 +1,44 @@
+#include "log/directory/user_migrator.h"
+
+#include "protocol/codec/accounts.h"
+#include "protocol/codec/districts.h"
+
+namespace nimbara::shard {
+namespace {
+
+// The other shards have connected to a new leader by then.
+constexpr Duration start_delay = 2s;
+constexpr Duration slice_interval = 20ms;
+constexpr int max_slice_character_count = 1'024;
+constexpr int max_slice_user_count = 16;
+
+}  // namespace
+
+UserMigrator::UserMigrator(const Authority& authority, UserDirectory& users, Instant now)
+    : authority_(authority), users_(users), slice_time_(now + start_delay) {
+  if (ShardId{authority.get_metadata().definition->shard()} != directory_shard)
+    slice_time_ = Instant::max();
+}
+
+Instant UserMigrator::poll(Instant now) {
+  if (now < slice_time_) return slice_time_;
+  const AuthorityState& state = authority_.get_state();
+  if (!unvisited_characters_) {
+    unvisited_characters_ = state.keys.sample_owners(account_key_prefix, SIZE_MAX, SIZE_MAX);
+  }
+  std::vector<ObjectId>& characters = *unvisited_characters_;
+  for (int count = 0, user_count = 0; count < max_slice_character_count &&
+                                      user_count < max_slice_user_count && !characters.empty();
+       ++count, characters.pop_back()) {
+    const ObjectId id = characters.back();
+    if (state.metadata.users.find_user(id) != ObjectId{} || !state.keys.has_key(id)) continue;
+    const std::optional<AccountKey> key = parse_account_key(state.keys.get_key(id));
+    if (!key || key->character_number != 2) continue;
+    users_.request_completion(std::string{key->account}, /*may_wake=*/false);
+    ++user_count;
+  }
+  if (characters.empty()) characters.shrink_to_fit();
+  return slice_time_ = characters.empty() ? Instant::max() : now + slice_interval;
+}
+
+}  // namespace nimbara::shard
