@@ -23,9 +23,11 @@ list_libraries() {
 
 # The binary's RPATH finds them. glibc belongs to the system's loader, so it stays out.
 bundle_libraries() {
-  local prefix=$1 library package
+  local prefix=$1 library path package
   list_libraries | while read -r library; do
-    package=$(dpkg --search "*/$(basename "$(realpath "$library")")" | head -n 1 | cut -d : -f 1)
+    # A library for another architecture may have the same file name. dpkg may know it without /usr.
+    path=$(realpath "$library")
+    package=$(dpkg --search "*${path#/usr}" | head -n 1 | cut -d : -f 1)
     [[ $package != libc6 ]] || continue
     install -D -m 644 "$library" -t "$prefix/lib/nimbara"
     install -D -m 644 "/usr/share/doc/$package/copyright" "$prefix/share/doc/nimbara/licenses/$package"

@@ -56,7 +56,8 @@ fetch_azure_notice() {
   local name events
   name=$(fetch_metadata 200 'metadata/instance/compute/name?api-version=2021-02-01&format=text' -H 'Metadata: true') || return
   events=$(fetch_metadata 200 'metadata/scheduledevents?api-version=2020-07-01' -H 'Metadata: true') || return
-  jq --arg name "$name" --arg mode "$mode" --argjson lead_time_s "$azure_lead_time_s" '
+  # The mktime of jq 1.6 adds the local time zone's daylight saving time.
+  TZ=UTC jq --arg name "$name" --arg mode "$mode" --argjson lead_time_s "$azure_lead_time_s" '
     any(.Events[];
         any(.Resources[]; ascii_downcase == ($name | ascii_downcase))
         and (.EventType != "Freeze" or ($mode == "units" and .DurationInSeconds != 0))

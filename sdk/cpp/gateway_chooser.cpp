@@ -1,6 +1,7 @@
 #include "gateway_chooser.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <exception>
 
 #include "core/check.h"
@@ -14,6 +15,16 @@ bool is_loopback_address(const std::string& address) {
     return net::is_loopback(net::parse_address(address));
   } catch (const std::exception&) {
     return false;  // The dial reports a malformed address.
+  }
+}
+
+std::string normalize_address(const std::string& text) {
+  try {
+    net::Address address = net::parse_address(text);
+    boost::algorithm::to_lower(address.host);
+    return net::format_address(address);
+  } catch (const std::exception&) {
+    return text;
   }
 }
 
@@ -36,9 +47,15 @@ void GatewayChooser::install_advice(const proto::FromGateway::Advice& advice) {
   for (const std::string& address : advice.addresses()) {
     if (!allows_loopback && is_loopback_address(address)) continue;
     if (is_secure(address) || (allows_plaintext && address.starts_with("ws://"))) {
-      advised_addresses_.push_back(address);
+      advised_addresses_.push_back(get_configured_spelling(address));
     }
   }
+}
+
+std::string GatewayChooser::get_configured_spelling(const std::string& address) const {
+  const auto entry =
+      std::ranges::find(configured_addresses_, normalize_address(address), normalize_address);
+  return entry == configured_addresses_.end() ? address : *entry;
 }
 
 void GatewayChooser::avoid_gateway(const std::string& address, Duration duration) {

@@ -17,6 +17,8 @@ class GatewayChooser {
   GatewayChooser(Environment& environment, const std::vector<std::string>& configured_addresses);
 
   void install_advice(const proto::FromGateway::Advice& advice);
+  // A configured address may differ from the advertised one in letter case or a default port.
+  [[nodiscard]] std::string get_configured_spelling(const std::string& address) const;
   [[nodiscard]] bool has_advice() const { return !advised_addresses_.empty(); }
   // For `duration` and up to half as long again, so that clients don't return together.
   void avoid_gateway(const std::string& address, Duration duration);

@@ -98,7 +98,6 @@ GatewayConnection::ReadStatus GatewayConnection::read_message(std::string_view b
     min_delay_ = std::chrono::milliseconds(status.min_delay_ms());
     max_delay_ = std::chrono::milliseconds(status.max_delay_ms());
   };
-  if (message.has_advice()) advertised_address_ = message.advice().sender_address();
   if (message.has_frame()) {
     read_status(message.frame());
     has_welcome_ |= message.frame().has_welcome();

@@ -21,6 +21,7 @@ class GatewayConnection {
   [[nodiscard]] const std::string& get_address() const { return address_; }
   // The dialled address, until the gateway names the one that it advertises.
   [[nodiscard]] const std::string& get_advertised_address() const { return advertised_address_; }
+  void set_advertised_address(std::string address) { advertised_address_ = std::move(address); }
   [[nodiscard]] bool is_connected() const { return is_connected_; }
   // True once the gateway has answered the hello.
   [[nodiscard]] bool is_authenticated() const { return received_byte_count_ > 0; }

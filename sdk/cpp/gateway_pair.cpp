@@ -176,6 +176,8 @@ void GatewayPair::handle_active_message(GatewayConnection& active, std::string_v
   } else if (message.has_close()) {
     handle_close(message.close());
   } else if (message.has_advice()) {
+    active.set_advertised_address(
+        chooser_.get_configured_spelling(message.advice().sender_address()));
     handle_advice(message.advice());
   } else if (message.has_heartbeat() && !proof_) {
     active.send_ping(shard_);  // A login that replaces another one waits for an acknowledgement.

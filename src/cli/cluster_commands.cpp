@@ -132,10 +132,12 @@ bool wait_until_serving(const LocalCluster& cluster, const net::Credentials& cre
 }
 
 // The supervisor restarts a killed node.
-LocalDemo make_local_demo(LocalCluster& cluster, const std::string& secret) {
+LocalDemo make_local_demo(LocalCluster& cluster) {
   return {.gateway_addresses = cluster.get_deployment().gateway_addresses,
           .issue_token =
-              [secret](const std::string& account) {
+              [&cluster](const std::string& account) {
+                const std::string secret = net::load_token_secret(
+                    cluster.get_directory().get_credentials_directory(Role::administrator));
                 return sign_token({account, WallTime::clock::now() + guest_token_lifetime}, secret);
               },
           .kill_node =
@@ -159,7 +161,7 @@ void serve_until_signal(LocalCluster& cluster, std::size_t bot_count,
   if (!deployment.map_address.empty()) {
     try {
       map.emplace(deployment.map_address, deployment.list_shard_addresses(), credentials,
-                  make_local_demo(cluster, credentials.token_secret));
+                  make_local_demo(cluster));
     } catch (const std::runtime_error& error) {
       print_line(fmt::format("Warning: running without the live map: {}", error.what()));
     }
@@ -272,6 +274,7 @@ void run_validate(const ValidateArguments& arguments) {
 }
 
 void run_up(const UpArguments& arguments) {
+  ::unsetenv("NIMBARA_JOIN_TOKEN");  // Its processes get --credentials, which excludes a token.
   std::optional<LocalCluster> cluster;
   const TerminationSignals signals([&] { request_certificate_reload(*cluster); });
   if (world::has_world_files(arguments.directory)) {

@@ -20,14 +20,54 @@ struct MachineArguments {
   double timeout_s = 10;
 };
 
+// Returns the shards of cluster.toml, with the members that their leaders have added since.
+ShardAddresses find_current_addresses(const AdministratorAccess& cluster) {
+  constexpr Duration status_timeout = 2s;
+  ShardAddresses shards = find_shard_addresses(cluster, to_seconds(status_timeout));
+  const CityStatus statuses =
+      CityStatusClient(shards, load_credentials(cluster)).fetch_statuses({}, status_timeout);
+  for (std::size_t shard = 0; shard < shards.size(); ++shard) {
+    if (!statuses[shard]) continue;
+    for (const proto::ReplicaStatus& replica : statuses[shard]->replicas()) {
+      if (std::ranges::count(shards[shard], replica.address()) == 0)
+        shards[shard].push_back(replica.address());
+    }
+  }
+  return shards;
+}
+
 void print_join_token(const MachineArguments& arguments) {
   const Role role = arguments.is_gateway ? Role::gateway : Role::simulation;
   JoinToken token{arguments.cluster.access.replica_addresses};
-  if (token.replica_addresses.empty())
-    token.replica_addresses = find_shard_addresses(arguments.cluster, arguments.timeout_s).front();
+  if (token.replica_addresses.empty()) {
+    const ShardAddresses shards = find_current_addresses(arguments.cluster);
+    token.replica_addresses = shards.front();
+    token.other_shards.assign(shards.begin() + 1, shards.end());
+  }
   token.credentials = net::issue_credentials(
       ClusterDirectory(arguments.cluster.directory).get_credentials_root(), role, arguments.name);
   std::cout << encode_join_token(token) << '\n';
+}
+
+// Returns whether `name` is that of a role's directory of credentials. Throws if the operator means
+// such a credential, but its revocation would have no effect.
+bool check_shared_credential(const std::filesystem::path& credentials_root,
+                             const std::string& name) {
+  if (net::is_credential_issued(credentials_root, name)) return false;
+  for (const Role role : net::certified_roles) {
+    const std::optional<std::string> shared_name =
+        net::find_shared_credential_name(credentials_root, role);
+    if (!shared_name || (name != *shared_name && name != net::get_role_name(role))) continue;
+    if (role == Role::replica) {
+      throw std::runtime_error(
+          "the replicas' credential can't be revoked; restore a backup into a new cluster");
+    }
+    if (name == *shared_name) return true;
+    throw std::runtime_error(fmt::format("'{}' is a role; the credential in {} is named '{}'", name,
+                                         net::get_role_directory(credentials_root, role).string(),
+                                         *shared_name));
+  }
+  return false;
 }
 
 // The log accepts any name, which would hide a mistyped one.
@@ -49,7 +89,9 @@ void require_known_credential(const MachineArguments& arguments) {
 }
 
 void revoke_credential(const MachineArguments& arguments) {
-  if (!arguments.is_forced) require_known_credential(arguments);
+  const bool is_shared = check_shared_credential(
+      ClusterDirectory(arguments.cluster.directory).get_credentials_root(), arguments.name);
+  if (!is_shared && !arguments.is_forced) require_known_credential(arguments);
   proto::Record record;
   record.mutable_revoke_credential()->set_name(arguments.name);
   std::string failures;

@@ -13,6 +13,7 @@
 #include "monitoring/timing_recorder.h"
 #include "net/address.h"
 #include "net/event_loop.h"
+#include "net/token_secret_watcher.h"
 #include "operations/launcher/join_token.h"
 #include "protocol/codec/addresses.h"
 #include "simulation/node/simulation_node.h"
@@ -33,8 +34,8 @@ JoinToken load_access(const LogAccess& access, Role role) {
     return {access.replica_addresses, net::load_credentials(access.credentials_directory, role)};
   }
   JoinToken token = decode_join_token(access.join_token, role);
-  if (!access.replica_addresses.empty()) token.replica_addresses = access.replica_addresses;
-  return token;
+  if (access.replica_addresses.empty()) return token;
+  return {access.replica_addresses, token.credentials};
 }
 
 void add_disk_space(const std::filesystem::path& data_directory, HealthReport& report) {
@@ -126,7 +127,11 @@ void run_log(const LogArguments& arguments) {
 }
 
 void run_simulate(const SimulateArguments& arguments) {
-  const JoinToken access = load_access(arguments.access, Role::simulation);
+  JoinToken access = load_access(arguments.access, Role::simulation);
+  if (const std::size_t index = to_number(arguments.pinned_shard.value_or(ShardId{}));
+      index > 0 && index <= access.other_shards.size()) {
+    std::swap(access.replica_addresses, access.other_shards[index - 1]);
+  }
   run_process<SimulationNode>(
       Role::simulation, arguments.access, {}, {},
       {.credentials = access.credentials, .dial_overrides = arguments.access.dial_overrides},
@@ -134,7 +139,8 @@ void run_simulate(const SimulateArguments& arguments) {
           .replica_addresses = access.replica_addresses,
           .node_name = arguments.node_name.empty() ? make_process_name() : arguments.node_name,
           .pinned_shard = arguments.pinned_shard,
-          .notice_batch_count = arguments.notice_batch_count});
+          .notice_batch_count = arguments.notice_batch_count,
+          .other_shards = access.other_shards});
 }
 
 std::size_t count_usable_cpus() {
@@ -158,7 +164,15 @@ void run_gateway(const GatewayArguments& arguments) {
         net::format_address(address)));
   }
   const std::string advertised_address = check_advertised_address(arguments.advertised_address);
-  const auto [replica_addresses, credentials] = load_access(arguments.access, Role::gateway);
+  const auto [replica_addresses, credentials, other_shards] =
+      load_access(arguments.access, Role::gateway);
+  std::function<std::string()> get_token_secret;
+  if (arguments.access.join_token.empty()) {
+    get_token_secret =
+        std::bind_front(&net::TokenSecretWatcher::get_secret,
+                        std::make_shared<net::TokenSecretWatcher>(
+                            arguments.access.credentials_directory, credentials.token_secret));
+  }
   const auto level_catalog = std::make_shared<LevelCatalog>();
   net::DownloadServer download_server(level_catalog, arguments.download_limits);
   const std::size_t writer_count = std::min(arguments.thread_count / 2, max_player_writer_count);
@@ -182,7 +196,9 @@ void run_gateway(const GatewayArguments& arguments) {
           .level_catalog = level_catalog,
           .max_thread_count = arguments.thread_count,
           .cpus_per_thread = 1 + writer_count,
-          .sessions_per_thread = arguments.sessions_per_thread});
+          .sessions_per_thread = arguments.sessions_per_thread,
+          .other_shards = other_shards,
+          .get_token_secret = get_token_secret});
 }
 
 }  // namespace nimbara::cli

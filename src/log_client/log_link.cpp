@@ -1,5 +1,6 @@
 #include "log_client/log_link.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -15,6 +16,9 @@ constexpr Duration refused_redial_delay = 2s;
 // The leader may be the replacement of a process that still holds a connection to its address.
 // The redial is a second entry of replicas_, so the established connection stays if it fails.
 constexpr Duration leaderless_redial_interval = 3s;
+constexpr Duration search_interval = 3s;  // It outlasts an election and a handshake on a slow link.
+constexpr Duration silence_warning_delay = 5s;
+constexpr Duration silence_warning_interval = 60s;
 
 }  // namespace
 
@@ -30,6 +34,12 @@ LogLink::LogLink(Environment& environment, const std::vector<std::string>& repli
   for (const std::string& address : replica_addresses) {
     replicas_.push_back({.address = address, .is_configured = true});
   }
+}
+
+void LogLink::start_search(std::vector<std::vector<std::string>> other_shards) {
+  other_shards_ = std::move(other_shards);
+  search_time_ = environment_.get_time() + search_interval;
+  silence_warning_time_ = environment_.get_time() + silence_warning_delay;
 }
 
 bool LogLink::owns_connection(ConnectionId connection) const {
@@ -75,7 +85,7 @@ void LogLink::handle_disconnect(ConnectionId connection) {
 
 Instant LogLink::poll() {
   const Instant now = environment_.get_time();
-  Instant deadline = Instant::max();
+  Instant deadline = std::min(advance_search(now), report_silence(now));
   std::vector<Replica> redials;
   for (Replica& replica : replicas_) {
     if (has_leader() || !replica.has_answered) {
@@ -188,6 +198,33 @@ void LogLink::close() {
     if (replica.connection != ConnectionId{}) environment_.close(replica.connection);
   }
   leader_connection_ = {};
+}
+
+Instant LogLink::advance_search(Instant now) {
+  if (other_shards_.empty() || leader_term_ != Term{}) return Instant::max();
+  if (now < search_time_) return search_time_;
+  other_shards_.push_back(list_addresses());
+  close();
+  configure_addresses(other_shards_.front());
+  other_shards_.erase(other_shards_.begin());
+  shard_filter_ = ShardFilter(std::nullopt);
+  return search_time_ = now + search_interval;
+}
+
+Instant LogLink::report_silence(Instant now) {
+  if (!silence_warning_time_) return Instant::max();
+  if (std::ranges::any_of(replicas_, &Replica::has_answered)) {
+    silence_warning_time_ = Instant::max();
+  } else if (now >= *silence_warning_time_) {
+    spdlog::warn(
+        "no replica answers at {}; if the replicas have moved, pass their addresses as --replicas, "
+        "or issue a new join token",
+        fmt::join(list_addresses(), ", "));
+    silence_warning_time_ = now + silence_warning_interval;
+  } else if (*silence_warning_time_ == Instant::max()) {
+    silence_warning_time_ = now + silence_warning_delay;
+  }
+  return *silence_warning_time_;
 }
 
 void LogLink::handle_leader_status(ConnectionId connection, const proto::LeaderStatus& status) {

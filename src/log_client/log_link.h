@@ -25,6 +25,9 @@ class LogLink {
           std::optional<ShardId> expected_shard = std::nullopt);
   // Replaces the constructor's expected_shard. Call it before the first poll.
   void set_expected_shard(ShardId shard) { shard_filter_ = ShardFilter(shard); }
+  // For a server's link that may start at any shard. Until its first leader, it tries its addresses
+  // and each element of `other_shards` in turn. It also warns whenever no replica answers.
+  void start_search(std::vector<std::vector<std::string>> other_shards);
 
   [[nodiscard]] bool owns_connection(ConnectionId connection) const;
   void handle_connect(ConnectionId connection, const PeerIdentity& peer);
@@ -80,6 +83,9 @@ class LogLink {
     Instant expiry_time = Instant::max();  // The expiry of `connection`, while no leader is known.
   };
 
+  // Both return their next deadline.
+  Instant advance_search(Instant now);
+  Instant report_silence(Instant now);
   void handle_leader_status(ConnectionId connection, const proto::LeaderStatus& status);
   void join_feed_update(proto::FromReplica& message);
   void adopt_addresses(const proto::LeaderStatus& status, bool is_from_leader);
@@ -99,6 +105,9 @@ class LogLink {
   bool is_revoked_ = false;
   std::size_t partial_byte_count_ = 0;  // As of take_partial_receipt.
   google::protobuf::RepeatedPtrField<proto::Object> partial_upserts_;
+  std::vector<std::vector<std::string>> other_shards_;  // The next one is first.
+  Instant search_time_;
+  std::optional<Instant> silence_warning_time_;  // From start_search.
 };
 
 }  // namespace nimbara

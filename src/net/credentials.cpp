@@ -111,6 +111,13 @@ fs::path get_issued_file(const fs::path& directory, const std::string& name) {
   return directory / authority_directory_name / "issued" / (name + ".crt");
 }
 
+void check_secret_length(const std::string& secret) {
+  constexpr std::size_t min_secret_byte_count = 32;
+  if (secret.size() >= min_secret_byte_count) return;
+  throw std::runtime_error(fmt::format("{} is missing or shorter than {} bytes",
+                                       token_secret_file_name, min_secret_byte_count));
+}
+
 std::string read_token_secret(const fs::path& role_directory) {
   return parse_secret(read_file(role_directory / token_secret_file_name), token_secret_file_name);
 }
@@ -201,11 +208,7 @@ Credentials check_credentials(Credentials credentials, Role expected_role) {
   std::ignore = make_tls_context(credentials);  // Throws unless the key matches the certificate.
   // A join token of an earlier release has the bytes of the file, including a byte order mark.
   credentials.token_secret = parse_secret(credentials.token_secret, token_secret_file_name);
-  constexpr std::size_t min_secret_byte_count = 32;
-  if (has_token_secret(expected_role) && credentials.token_secret.size() < min_secret_byte_count) {
-    throw std::runtime_error(fmt::format("{} is missing or shorter than {} bytes",
-                                         token_secret_file_name, min_secret_byte_count));
-  }
+  if (has_token_secret(expected_role)) check_secret_length(credentials.token_secret);
   return credentials;
 }
 
@@ -223,6 +226,19 @@ Credentials load_credentials(const fs::path& role_directory, Role expected_role)
     throw std::runtime_error(
         fmt::format("credentials directory {}: {}", role_directory.string(), error.what()));
   }
+}
+
+std::string load_token_secret(const fs::path& role_directory) {
+  std::string secret = read_token_secret(role_directory);
+  check_secret_length(secret);
+  return secret;
+}
+
+std::optional<std::string> find_shared_credential_name(const fs::path& directory, Role role) {
+  const fs::path file = get_role_directory(directory, role) / certificate_file_name;
+  if (!fs::exists(file)) return std::nullopt;
+  const auto identity = read_identity(*parse_certificate(read_file(file)));
+  return identity ? std::optional(identity->credential_name) : std::nullopt;
 }
 
 std::string extract_leaf_certificate(const std::string& chain) {

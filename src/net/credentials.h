@@ -4,6 +4,7 @@
 
 #include <array>
 #include <filesystem>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -62,5 +63,13 @@ void generate_credentials(const std::filesystem::path& directory);
 // Throws std::runtime_error if a file is missing or malformed, or is for another role.
 [[nodiscard]] Credentials load_credentials(const std::filesystem::path& role_directory,
                                            Role expected_role);
+
+// Throws std::runtime_error if the secret is missing, malformed or too short.
+[[nodiscard]] std::string load_token_secret(const std::filesystem::path& role_directory);
+
+// Returns the name of the credential that generate_credentials has made for `role`, unless its
+// directory is missing.
+[[nodiscard]] std::optional<std::string> find_shared_credential_name(
+    const std::filesystem::path& directory, Role role);
 
 }  // namespace nimbara::net

@@ -50,12 +50,21 @@ export class GatewayChooser {
     const needsTls =
       this.#configuredAddresses.every(isSecure) || globalThis.location?.protocol === "https:";
     const allowsLoopback = this.#configuredAddresses.some(isLoopback);
-    this.#advisedAddresses = addresses.filter(
-      (address) =>
-        isGatewayAddress(address) &&
-        (isSecure(address) || !needsTls) &&
-        (allowsLoopback || !isLoopback(address)),
-    );
+    this.#advisedAddresses = addresses
+      .filter(
+        (address) =>
+          isGatewayAddress(address) &&
+          (isSecure(address) || !needsTls) &&
+          (allowsLoopback || !isLoopback(address)),
+      )
+      .map((address) => this.getConfiguredSpelling(address));
+  }
+
+  /** A configured address may differ from the advertised one in letter case or a default port. */
+  getConfiguredSpelling(address: string): string {
+    if (!isGatewayAddress(address)) return address;
+    const { href } = new URL(address);
+    return this.#configuredAddresses.find((other) => new URL(other).href === href) ?? address;
   }
 
   /** For `duration` ms and up to half as long again, so that clients don't return together. */

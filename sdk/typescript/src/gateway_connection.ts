@@ -196,7 +196,6 @@ export class GatewayConnection {
     }
     if (message.case === "frame" && message.value.welcome) this.hasWelcome = true;
     if (message.case === "frame") this.isViewStalled = message.value.isViewStalled;
-    if (message.case === "advice") this.advertisedAddress = message.value.senderAddress;
     return message;
   }
 

@@ -249,6 +249,7 @@ export class GatewayPair implements SocketListener {
       this.#listener.handleFrame?.(message.value);
     } else if (message.case === "advice") {
       const { addresses, senderAddress } = message.value;
+      active.advertisedAddress = this.#chooser.getConfiguredSpelling(senderAddress);
       this.#chooser.installAdvice(addresses);
       this.#policy.delayMove();
       this.#isRedirected =

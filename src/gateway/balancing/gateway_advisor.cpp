@@ -111,13 +111,10 @@ std::vector<std::string> GatewayAdvisor::rank_gateways(ObjectId character,
   if (entry == district_areas_.end()) return {};
   const std::vector<Area>& areas = entry->second;
   // All gateways of an undivided city suit every character, so a redirect would only delay a login.
-  // Its clients only learn of gateways on other hosts, for their standbys.
+  // Its clients only learn of the others, for their standbys.
   const bool is_undivided =
       !links_.has_districts() && areas.back().start == 0 && areas.front().start == 0;
-  const auto is_local = [&](const Area& area) {
-    return get_host(area.address) == get_host(address_);
-  };
-  if (is_undivided && std::ranges::all_of(areas, is_local)) return {};
+  if (is_undivided && areas.size() == 1 && areas.front().address == address_) return {};
   // The first area also has the keys below its start.
   const auto owner =
       std::ranges::upper_bound(areas.begin() + 1, areas.end(),

@@ -36,7 +36,7 @@ struct GatewayContext {
         thread_index(index) {}
 
   Environment& environment;
-  const GatewayOptions options;
+  GatewayOptions options;  // Only token_secret changes.
   SharedLimits& shared_limits;
   const std::size_t thread_index;  // The main thread has 0.
   FeedState feeds{environment, options.replica_addresses};

@@ -1,6 +1,7 @@
 // The settings of a gateway.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -43,6 +44,11 @@ struct GatewayOptions {
   std::size_t cpus_per_thread = 1;
   // Above this mean, another thread starts. It limits the duration of a round.
   std::size_t sessions_per_thread = 1'100;
+  // The replicas of further shards, for a start while the first one has no leader.
+  std::vector<std::vector<std::string>> other_shards;
+  // If present, returns the secret that replaces token_secret. Any thread calls it, and must not
+  // block.
+  std::function<std::string()> get_token_secret;
 };
 
 }  // namespace nimbara

@@ -45,9 +45,17 @@ PlayerSession::PlayerSession(GatewayContext& context, PlayerChannel& channel,
   const std::optional<proto::SessionProof>& resumed = get_proof();
   if (!resumed) return;
   frames_.resume_session(activation);
-  if (resumed->character() != 0 && context.feeds.links.has_districts()) {
-    lookup_.set_id(ObjectId{resumed->character()}, /*is_claimed=*/true);
+  claim_character();
+}
+
+// It spares a resumption the lookup at shard 0. A new gateway learns of the districts only later.
+void PlayerSession::claim_character() {
+  const std::optional<proto::SessionProof>& proof = get_proof();
+  if (!proof || proof->character() == 0 || !context_.feeds.links.has_districts() ||
+      lookup_.get_id() != ObjectId{} || std::exchange(has_claimed_character_, true)) {
+    return;
   }
+  lookup_.set_id(ObjectId{proof->character()}, /*is_claimed=*/true);
 }
 
 std::optional<std::uint64_t> PlayerSession::update_area_key() {
@@ -139,6 +147,7 @@ void PlayerSession::handle_request(const proto::ToGateway& request, Instant now)
 
 void PlayerSession::advance_session(Instant now) {
   if (now < get_advance_time()) return;
+  claim_character();
   if (!get_proof() || lookup_.get_id() == ObjectId{}) {
     admission_.send_request_if_due(context_, channel_, now);
     if (admission_.get_character() == ObjectId{}) return;

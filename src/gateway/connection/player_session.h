@@ -97,6 +97,7 @@ class PlayerSession {
   [[nodiscard]] bool must_await_directory(Instant now) const;
   [[nodiscard]] bool try_redirect();
   void start_inspection(const proto::ToGateway::Inspect& request);
+  void claim_character();
   void advance_login(Instant now);
   void forward_inputs(Instant now);
   [[nodiscard]] const Object* find_controlled_character();
@@ -115,6 +116,7 @@ class PlayerSession {
   bool has_forwarded_immediate_logout_ = false;
   AdviceMode advice_mode_;
   AdviceState advice_;
+  bool has_claimed_character_ = false;
   bool is_thread_confirmed_ = false;
   std::optional<Vector3> area_position_;                 // A recent position of the character.
   std::optional<proto::ToGateway::Inspect> inspection_;  // The latest request, unless it stops.

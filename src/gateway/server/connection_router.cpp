@@ -13,6 +13,7 @@ constexpr std::size_t max_standby_move_count = 256;  // Per review_connections.
 void ConnectionRouter::receive_messages() {
   for (auto& message : mailbox_.take_messages()) {
     if (auto* connection = std::get_if<MigratingConnection>(&message)) {
+      if (connection->token_secret != context_.options.token_secret) continue;  // It is closed.
       const ConnectionId id = connection->state->channel.get_connection();
       arrivals_[id] = std::move(connection->state);
       get_stage_host(context_.environment).adopt_connection(std::move(connection->transport));
@@ -114,8 +115,9 @@ bool ConnectionRouter::try_move_connection(PlayerConnection& connection, std::si
   const ConnectionId id = connection.get_channel().get_connection();
   auto state = std::make_unique<ConnectionMigration>(connection.start_migration());
   connections_.remove_connection(id);
-  mailbox->push_message(MigratingConnection{
-      get_stage_host(context_.environment).release_connection(id), std::move(state)});
+  mailbox->push_message(
+      MigratingConnection{get_stage_host(context_.environment).release_connection(id),
+                          std::move(state), context_.options.token_secret});
   mailbox->wake_receiver();
   return true;
 }

@@ -3,11 +3,29 @@
 #include <fmt/core.h>
 
 namespace nimbara::gateway {
+namespace {
+
+// Those of the permanent link are first.
+std::vector<std::vector<std::string>> list_shard_addresses(const ShardLinks& links) {
+  std::vector<std::vector<std::string>> shards;
+  for (const auto& [own_shard, feed] : links.get_feeds()) {
+    if (!feed.is_permanent) continue;
+    shards.push_back(feed.link.list_addresses());
+    for (int index = 0; index < links.get_layout().districts_size(); ++index) {
+      const ShardId shard{static_cast<std::uint32_t>(index)};
+      if (shard != own_shard) shards.push_back(get_replica_addresses(links.get_layout(), shard));
+    }
+  }
+  return shards;
+}
+
+}  // namespace
 
 GatewayThread::GatewayThread(Environment& environment, const ThreadSetup& setup)
     : context_(environment, setup.options, setup.shared_limits, setup.thread_index),
       reports_(setup.reports),
       router_(context_, connections_, setup.mailbox) {
+  links_.get_feeds().begin()->second.link.start_search(setup.options.other_shards);
   // The standbys that move to a further thread must stay usable.
   if (setup.thread_index == 0) links_.get_feeds().begin()->second.monitor.delay_stability();
 }
@@ -162,6 +180,7 @@ void GatewayThread::dispatch_message(ConnectionId connection, std::string_view b
 
 void GatewayThread::check_timers(Instant now) {
   timer_time_ = now + GatewayTiming::timer_interval;
+  follow_token_secret();
   const std::tuple basis(context_.definition.is_installed(), router_.get_plan().threads.size(),
                          context_.load.advisor.get_directory_version());
   const bool is_report_outdated =
@@ -176,6 +195,16 @@ void GatewayThread::check_timers(Instant now) {
   }
   connections_.advance_character_requests(now);
   context_.feeds.check_links(now);
+}
+
+// Whoever has the former secret may have opened any connection, so every client authenticates
+// again.
+void GatewayThread::follow_token_secret() {
+  if (!context_.options.get_token_secret || router_.has_arrivals()) return;
+  std::string secret = context_.options.get_token_secret();
+  if (secret == context_.options.token_secret) return;
+  context_.options.token_secret = std::move(secret);
+  shutdown_.close_all_connections("the gateway's token secret has changed");
 }
 
 LoadReport GatewayThread::advise_sessions() {
@@ -214,6 +243,7 @@ void GatewayThread::send_reports(Instant now) {
       connections_.count_connections() - connections_.count_connections(ConnectionState::inactive);
   report.directory = context_.load.advisor.get_directory();
   report.levels = context_.definition.get_levels();
+  if (context_.thread_index == 0) report.shard_addresses = list_shard_addresses(links_);
   reports_.push_message(std::move(report));
 }
 

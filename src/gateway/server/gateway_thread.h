@@ -10,7 +10,7 @@ namespace nimbara::gateway {
 
 // The referenced objects outlive the thread.
 struct ThreadSetup {
-  const GatewayOptions& options;
+  GatewayOptions options;
   SharedLimits& shared_limits;
   std::size_t thread_index = 0;
   ThreadMailbox& mailbox;
@@ -50,6 +50,7 @@ class GatewayThread final : public Process {
   void dispatch_message(ConnectionId connection, std::string_view bytes);
   void dispatch_disconnect(ConnectionId connection);
   [[nodiscard]] Instant yield_to_inputs();
+  void follow_token_secret();
   void check_timers(Instant now);
   [[nodiscard]] LoadReport advise_sessions();
   void send_reports(Instant now);

@@ -20,15 +20,19 @@ void ShutdownController::start_shutdown(Instant now) {
   deadline_ = now + drain_timeout;
   const std::size_t session_count = connections_.count_connections(ConnectionState::established);
   group_size_ = std::max(min_group_size, session_count / max_group_count + 1);
-  close_waiting_connections();
+  close_waiting_connections(find_refusal());
   drain_session_group(now);
 }
 
 void ShutdownController::handle_revocation() {
   if (std::exchange(is_revoked_, true)) return;
-  close_waiting_connections();
+  close_all_connections(find_refusal());
+}
+
+void ShutdownController::close_all_connections(const char* detail) {
+  close_waiting_connections(detail);
   connections_.visit_connections(ConnectionState::established, [&](PlayerConnection& connection) {
-    connection.get_channel().close_connection(CloseMessage::REASON_UNAVAILABLE, find_refusal());
+    connection.get_channel().close_connection(CloseMessage::REASON_UNAVAILABLE, detail);
   });
 }
 
@@ -55,11 +59,11 @@ void ShutdownController::drain_sessions(std::size_t max_count, Instant now) {
   deadline_ = now + flush_duration;
 }
 
-void ShutdownController::close_waiting_connections() {
+void ShutdownController::close_waiting_connections(const char* detail) {
   using enum ConnectionState;
   for (const ConnectionState state : {inactive, routing, joining, joined}) {
     connections_.visit_connections(state, [&](PlayerConnection& connection) {
-      connection.get_channel().close_connection(CloseMessage::REASON_UNAVAILABLE, find_refusal());
+      connection.get_channel().close_connection(CloseMessage::REASON_UNAVAILABLE, detail);
     });
   }
 }

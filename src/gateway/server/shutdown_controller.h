@@ -14,6 +14,8 @@ class ShutdownController {
   // Closes every connection. The token secret is replaced next, so the gateway would reject valid
   // tokens, which ends their sessions.
   void handle_revocation();
+  // The clients may return at once.
+  void close_all_connections(const char* detail);
   // Call it after each round.
   void drain_session_group(Instant now) { drain_sessions(group_size_, now); }
   void check_deadline(Instant now);
@@ -28,7 +30,7 @@ class ShutdownController {
 
   void drain_sessions(std::size_t max_count, Instant now);
   // Closes all but the established connections.
-  void close_waiting_connections();
+  void close_waiting_connections(const char* detail);
 
   ConnectionTable& connections_;
   State state_ = State::serving;

@@ -21,7 +21,15 @@ ThreadCoordinator::ThreadCoordinator(Environment& environment, GatewayOptions op
 }
 
 ThreadSetup ThreadCoordinator::make_setup(std::size_t thread_index) {
-  return {options_, shared_limits_, thread_index, *threads_.at(thread_index).mailbox, reports_};
+  GatewayOptions options = options_;
+  if (options.get_token_secret) options.token_secret = options.get_token_secret();
+  // The replicas may have moved since the start.
+  if (const auto& shards = threads_.front().report.shard_addresses; !shards.empty()) {
+    options.replica_addresses = shards.front();
+    options.other_shards.assign(shards.begin() + 1, shards.end());
+  }
+  return {std::move(options), shared_limits_, thread_index, *threads_.at(thread_index).mailbox,
+          reports_};
 }
 
 void ThreadCoordinator::handle_reports() {

@@ -32,6 +32,8 @@ struct ThreadReport {
   // Only the main thread receives these two from the log.
   std::string directory;  // The directory of GatewayAdvisor.
   GatewayLevels levels;
+  // From the main thread: where a new thread finds the log, in the order of preference.
+  std::vector<std::vector<std::string>> shard_addresses;
 };
 
 struct ThreadPlan;
@@ -39,6 +41,7 @@ struct ThreadPlan;
 struct MigratingConnection {
   std::unique_ptr<ConnectionTransfer> transport;
   std::unique_ptr<ConnectionMigration> state;
+  std::string token_secret;  // The one with which it has authenticated.
 };
 
 // The limit of connections bounds the migrations, and a full mailbox gets no plans.

@@ -27,6 +27,17 @@ std::string serialize_without_times(proto::Record record) {
 
 }  // namespace
 
+bool is_last_listed_member(const proto::WorldDefinition& definition,
+                           const std::vector<std::string>& members, const std::string& address) {
+  // Shard 0 saves its own addresses.
+  if (definition.shard() == 0 || members.size() < 2) return false;
+  const auto& listed =
+      definition.districts(static_cast<int>(definition.shard())).replica_addresses();
+  return std::ranges::all_of(members, [&](const std::string& member) {
+    return (std::ranges::count(listed, member) > 0) == (member == address);
+  });
+}
+
 void Administration::handle_proposal(ConnectionId connection, const proto::Proposal& proposal,
                                      bool is_state_full) {
   const Peer* peer = peers_.find_peer(connection);
@@ -83,6 +94,11 @@ void Administration::handle_drain_request(ConnectionId connection, const proto::
     drained_sessions_.insert(named_sessions.begin(), named_sessions.end());
     for (const SessionId id : named_sessions) sessions_.send(id, message);
     if (!named_sessions.empty()) pending_drains_.push_back({connection, message, named_sessions});
+  } else if (named_sessions.size() > 1) {
+    reply.set_refusal(fmt::format(
+        "the {} serving nodes of shard {} are all named '{}'; drain one with SIGTERM, and restart "
+        "it with another --name",
+        named_sessions.size(), authority_.get_metadata().definition->shard(), request.node_name()));
   } else if (!named_sessions.empty()) {
     reply.set_refusal(
         fmt::format("node '{}' is the last serving node of shard {}; start another node first",
@@ -111,9 +127,13 @@ void Administration::handle_applied(const proto::Record& record, const ApplyResu
 std::string Administration::find_proposal_error(const proto::Record& record,
                                                 const Peer& peer) const {
   if (!is_administrative(record)) return "an administrator may not propose this type of record";
-  if (record.has_revoke_credential() &&
-      record.revoke_credential().name() == peer.identity.credential_name) {
-    return "a credential can't revoke itself";
+  if (!record.has_revoke_credential()) return {};
+  const std::string& name = record.revoke_credential().name();
+  if (name == peer.identity.credential_name) return "a credential can't revoke itself";
+  for (const ConnectionId connection : peers_.collect_connections()) {
+    const PeerIdentity& identity = peers_.find_peer(connection)->identity;
+    if (identity.role == Role::replica && identity.credential_name == name)
+      return "the replicas' credential can't be revoked; restore a backup into a new cluster";
   }
   return {};
 }

@@ -9,6 +9,12 @@
 
 namespace nimbara::shard {
 
+// Returns whether `address` is the only one of several `members` that the definition lists for its
+// shard. Without that member, no other shard, node or gateway could find the shard.
+[[nodiscard]] bool is_last_listed_member(const proto::WorldDefinition& definition,
+                                         const std::vector<std::string>& members,
+                                         const std::string& address);
+
 // Lives for one leadership.
 class Administration {
  public:

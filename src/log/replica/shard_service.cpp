@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "log/control/administration.h"
 #include "log/control/event_history.h"
 #include "log/control/replica_health.h"
 #include "log/control/shard_status.h"
@@ -205,9 +206,18 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
   }
 
   void handle_removal_request(const Request& request) override {
+    const std::string& address = request.message.remove_replica().address();
     proto::FromReplica reply;
-    *reply.mutable_remove_replica_reply() =
-        log_.remove_replica(request.message.remove_replica().address());
+    proto::RemoveReplicaReply& result = *reply.mutable_remove_replica_reply();
+    if (leader_ && shard::is_last_listed_member(*authority_.get_metadata().definition,
+                                                leadership_.replica_addresses, address)) {
+      result.set_status(proto::RemoveReplicaReply::STATUS_REFUSED);
+      result.set_reason(
+          "the other districts know no other replica of this shard; they learn them from shard 0, "
+          "so check that it serves");
+    } else {
+      result = log_.remove_replica(address);
+    }
     peers_.send(request.connection, reply);
   }
 
@@ -322,10 +332,11 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
       refuse_if_revoked(connection);
   }
 
-  // After a refusal the coordinator takes over the connection's session.
+  // After a refusal the coordinator takes over the connection's session. Earlier releases could
+  // save the revocation of the replicas' own credential.
   void refuse_if_revoked(ConnectionId connection) {
-    const std::string& name = peers_.find_peer(connection)->identity.credential_name;
-    if (authority_.get_metadata().revoked_credentials.contains(name)) {
+    const auto& [role, name] = peers_.find_peer(connection)->identity;
+    if (role != Role::replica && authority_.get_metadata().revoked_credentials.contains(name)) {
       peers_.refuse(connection, fmt::format("credential '{}' is revoked", name),
                     /*is_revoked=*/true);
     }

@@ -22,6 +22,9 @@ std::string encode_join_token(const JoinToken& token) {
   message.set_certificate(token.credentials.certificate);
   message.set_private_key(token.credentials.private_key);
   message.set_token_secret(token.credentials.token_secret);
+  for (const std::vector<std::string>& addresses : token.other_shards)
+    message.add_other_shards()->mutable_replica_addresses()->Add(addresses.begin(),
+                                                                 addresses.end());
   std::string text;
   google::protobuf::WebSafeBase64Escape(message.SerializeAsString(), &text);
   return std::string(token_prefix) + text;
@@ -37,13 +40,17 @@ JoinToken decode_join_token(std::string text, Role expected_role) {
     throw std::runtime_error(
         "the join token is malformed or truncated; expected the output of `nimbara join-token`");
   }
+  std::vector<std::vector<std::string>> other_shards;
+  for (const proto::JoinToken::Shard& shard : message.other_shards())
+    other_shards.emplace_back(shard.replica_addresses().begin(), shard.replica_addresses().end());
   try {
     return {{message.replica_addresses().begin(), message.replica_addresses().end()},
             net::check_credentials({.authority_certificate = message.authority_certificate(),
                                     .certificate = message.certificate(),
                                     .private_key = message.private_key(),
                                     .token_secret = message.token_secret()},
-                                   expected_role)};
+                                   expected_role),
+            std::move(other_shards)};
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(std::string("join token: ") + error.what());
   }

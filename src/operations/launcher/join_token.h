@@ -13,6 +13,7 @@ namespace nimbara {
 struct JoinToken {
   std::vector<std::string> replica_addresses;
   net::Credentials credentials;
+  std::vector<std::vector<std::string>> other_shards;  // The replicas of shard 1 and above.
 };
 
 [[nodiscard]] std::string encode_join_token(const JoinToken& token);

@@ -34,7 +34,9 @@ std::string make_busy_notice(proto::BusyNotice::Activity activity, Duration cpu_
 SimulationNode::SimulationNode(Environment& environment, SimulationNodeOptions options)
     : environment_(environment),
       options_(std::move(options)),
-      shard_(std::make_unique<ShardAccess>(environment, options_.replica_addresses)) {}
+      shard_(std::make_unique<ShardAccess>(environment, options_.replica_addresses)) {
+  shard_->link.start_search(options_.other_shards);
+}
 
 SimulationNode::~SimulationNode() = default;
 
@@ -116,6 +118,7 @@ void SimulationNode::join_assigned_shard() {
   former_addresses_ = shard_->link.list_addresses();
   join_shard({addresses.begin(), addresses.end()}, next_assignment_->nonce());
   shard_->link.set_expected_shard(ShardId{next_assignment_->shard()});
+  shard_->link.start_search(/*other_shards=*/{});
   next_assignment_.reset();
   is_assigned_ = true;
   assignment_deadline_ = environment_.get_time() + assignment_timeout;
@@ -132,6 +135,7 @@ void SimulationNode::check_assignment(Instant now) {
   join_shard(options_.replica_addresses, /*nonce=*/0);
   // The configured replicas may have moved.
   for (const std::string& address : former_addresses_) shard_->link.add_address(address);
+  shard_->link.start_search(options_.other_shards);
 }
 
 HealthReport SimulationNode::report_health() const {

@@ -33,6 +33,8 @@ struct SimulationNodeOptions {
   // They shorten an action's latency by up to a slot. The default is 0, because each costs a
   // commit; set 48 if the log has spare CPU time (journal/action-notices.md).
   int notice_batch_count = 0;
+  // The replicas of further shards, for a start while the first one has no leader.
+  std::vector<std::vector<std::string>> other_shards;
 };
 
 // Keeps a session attached to the log's leader, and opens a new one when it closes. In a city with

@@ -40,6 +40,9 @@ TEST_F(MachinesTest, RevokedNodeLosesItsObjectsAndCannotReturn) {
   ASSERT_TRUE(is_worker_listed());
   EXPECT_THAT(run_command("revoke", "spot-2").output, HasSubstr("no node uses the credential"));
 
+  EXPECT_THAT(run_command("revoke", "gateway").output, HasSubstr("is named 'gateway-"));
+  EXPECT_THAT(run_command("revoke", "replica").output, HasSubstr("can't be revoked"));
+
   ASSERT_EQ(run_command("revoke", "spot-1").exit_code, 0);
 
   wait_until("the node's session is taken over", [&] { return !is_worker_listed(); });

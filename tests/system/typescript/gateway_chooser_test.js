@@ -24,3 +24,11 @@ test("only a client with a loopback gateway follows advice to loopback addresses
     assert.equal(chooser.findAdvisedGateway(""), expectedAddress);
   }
 });
+
+test("a default port and letter case name no other gateway", () => {
+  const addresses = ["wss://East.invalid", "wss://west.invalid/"];
+  const chooser = new GatewayChooser(addresses);
+  chooser.installAdvice(["wss://east.invalid:443", "wss://west.invalid:443"]);
+  assert.equal(chooser.findAdvisedGateway(addresses[0]), addresses[1]);
+  assert.equal(chooser.chooseOtherAddress(addresses), undefined);
+});

@@ -36,6 +36,18 @@ TEST(GatewayChooserTest, FollowsLoopbackAdviceOnlyWithLoopbackGateway) {
   EXPECT_EQ(find_advised_gateway({"ws://localhost:2"}), "ws://127.0.0.1:1");
 }
 
+TEST(GatewayChooserTest, DefaultPortAndLetterCaseNameNoOtherGateway) {
+  SimulatedCluster cluster(1);
+  const std::vector<std::string> addresses{"wss://East.invalid", "wss://west.invalid/"};
+  GatewayChooser chooser(cluster.add_host("player", Role::player), addresses);
+  proto::FromGateway::Advice advice;
+  advice.add_addresses("wss://east.invalid:443");
+  advice.add_addresses("wss://west.invalid:443");
+  chooser.install_advice(advice);
+  EXPECT_EQ(chooser.find_advised_gateway(addresses[0]), addresses[1]);
+  EXPECT_EQ(chooser.choose_other_address(addresses), std::nullopt);
+}
+
 // The active connection is silent from the start.
 class SilenceTest : public testing::Test {
  protected:

@@ -131,5 +131,28 @@ TEST_F(AdministrationTest, RefusesToDrainTheLastServingNode) {
               testing::HasSubstr("'last' is the last serving node of shard 0"));
 }
 
+TEST_F(AdministrationTest, RefusalOfADrainSaysThatAllNodesShareTheName) {
+  send_text(administrator, "drain_node {}");
+
+  EXPECT_THAT(take_replies(administrator).back().drain_node().refusal(),
+              HasSubstr("the 2 serving nodes of shard 0 are all named ''"));
+}
+
+TEST_F(AdministrationTest, RefusesRevocationOfTheReplicasCredential) {
+  connect_peer(Role::replica, "replica-1234");
+  request_revocation("replica-1234");
+
+  EXPECT_THAT(take_rejection_detail(), HasSubstr("the replicas' credential can't be revoked"));
+}
+
+// Release 0.5.0 accepted it.
+TEST_F(AdministrationTest, SavedRevocationDisconnectsNoReplica) {
+  request_revocation("replica-1234");
+  commit_proposals();
+
+  EXPECT_FALSE(
+      environment.closed_connections.contains(connect_peer(Role::replica, "replica-1234")));
+}
+
 }  // namespace
 }  // namespace nimbara::shard
