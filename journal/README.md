@@ -131,6 +131,7 @@ The [manual](../docs) describes the present.
 - [Baking a navmesh](level-navigation.md)
 - [Storing and distributing levels](level-storage.md)
 - [The geometry library](level-geometry-library.md)
+- [Dense collision meshes](dense-meshes.md)
 - [Movement on a level](level-movement.md)
 - [Wandering NPCs on a level](wandering-on-levels.md)
 - [Checking levels and combat](checking-levels.md)

@@ -17,7 +17,7 @@ Times are CPU times per ray, over 100,000 random rays.
 
 The two disagreed on at least one of the 10 m rays: they counted 29,984 and 29,983 hits. Embree is faster, but has only single precision, which resolves 3 cm at 500 km.
 
-The choice is Bullet's quantized hierarchy, used only to select candidates. The triangle test is our own, in 128-bit integers on the quantized vertices. It is
+The choice was Bullet's quantized hierarchy, until [dense meshes](dense-meshes.md) needed another. It was used only to select candidates. The triangle test is our own, in 128-bit integers on the quantized vertices. It is
 exact, so a result depends neither on the library's version nor on the processor, and the hierarchy can be replaced without a change of behaviour.
 Bullet's long rays are slow because its traversal can't stop at the first hit, so `CollisionMesh` searches sections of 8 m and stops after the first that has one.
 

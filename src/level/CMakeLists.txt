@@ -1,5 +1,4 @@
 nimbara_add_library(level nimbara_assets nimbara_core nimbara_storage nlohmann_json::nlohmann_json
                     OpenSSL::Crypto glm::glm ${RECAST_LIBRARY} ${DETOUR_LIBRARY} ${ZSTD_LIBRARY})
-target_link_libraries(nimbara_level PRIVATE bullet_library)
 # A fused multiply-add would make the collision triangles depend on the processor type.
 target_compile_options(nimbara_level PRIVATE -ffp-contract=off)

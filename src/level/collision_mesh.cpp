@@ -1,19 +1,15 @@
 #include "level/collision_mesh.h"
 
-#include <BulletCollision/BroadphaseCollision/btQuantizedBvh.h>
-
-#include <boost/container/small_vector.hpp>
+#include <algorithm>
+#include <cmath>
+#include <span>
 
 #include "level/limits.h"
 
 namespace nimbara::level {
 namespace {
 
-static_assert(max_triangle_count < (1U << (31U - MAX_NUM_PARTS_IN_BITS)),
-              "a leaf of the hierarchy must hold every triangle index");
-
-// The hierarchy's search can't stop at the first hit, so a ray is searched in sections.
-constexpr double max_section_length = 8.0 * quanta_per_meter;
+constexpr std::array axes{&Vector3::x, &Vector3::y, &Vector3::z};
 
 // Differences of coordinates have 33 bits, so a triple product has at most 102.
 using WideInteger = __int128;
@@ -32,26 +28,22 @@ WideInteger compute_dot_product(const WideVector& left, const WideVector& right)
   return left[0] * right[0] + left[1] * right[1] + left[2] * right[2];
 }
 
-btVector3 to_bullet_vector(Vector3 position) {
-  return {static_cast<double>(position.x), static_cast<double>(position.y),
-          static_cast<double>(position.z)};
+// It is three times the coordinate of the centroid.
+std::int64_t sum_coordinates(const Triangle& triangle, std::int32_t Vector3::*axis) {
+  return std::int64_t{triangle[0].*axis} + triangle[1].*axis + triangle[2].*axis;
 }
 
-// The triangles are rarely in the cache. They load while the search continues.
-struct TriangleCollector final : btNodeOverlapCallback {
-  explicit TriangleCollector(const std::vector<Triangle>& mesh_triangles)
-      : triangles(mesh_triangles) {}
-
-  void processNode(int /*part_index*/, int triangle_index) override {
-    const Triangle& triangle = triangles[triangle_index];
-    __builtin_prefetch(&triangle.front());
-    __builtin_prefetch(&triangle.back().z);
-    candidates.push_back(&triangle);
+std::int32_t Vector3::*find_widest_axis(std::span<const Triangle> triangles) {
+  std::array<std::int64_t, 3> min{INT64_MAX, INT64_MAX, INT64_MAX};
+  std::array<std::int64_t, 3> max{INT64_MIN, INT64_MIN, INT64_MIN};
+  for (const Triangle& triangle : triangles) {
+    for (std::size_t index = 0; index < axes.size(); ++index) {
+      min[index] = std::min(min[index], sum_coordinates(triangle, axes[index]));
+      max[index] = std::max(max[index], sum_coordinates(triangle, axes[index]));
+    }
   }
-
-  const std::vector<Triangle>& triangles;
-  boost::container::small_vector<const Triangle*, 64> candidates;
-};
+  return axes[std::ranges::max({0, 1, 2}, {}, [&](int index) { return max[index] - min[index]; })];
+}
 
 }  // namespace
 
@@ -88,55 +80,75 @@ std::optional<RayHit> intersect_triangle(const Triangle& triangle, Vector3 start
   return hit;
 }
 
-CollisionMesh::CollisionMesh(std::vector<Triangle> triangles) : triangles_(std::move(triangles)) {
-  check_limit("the collision triangle count", triangles_.size(), max_triangle_count);
-  if (triangles_.empty()) return;
-  for (const Triangle& triangle : triangles_) bounds_.include_triangle(triangle);
-  hierarchy_ = std::make_unique<btQuantizedBvh>();
-  hierarchy_->setQuantizationValues(to_bullet_vector(bounds_.min), to_bullet_vector(bounds_.max),
-                                    quanta_per_meter);
-  QuantizedNodeArray& leaves = hierarchy_->getLeafNodeArray();
-  leaves.resize(static_cast<int>(triangles_.size()));
-  for (int index = 0; index < leaves.size(); ++index) {
-    Bounds box;
-    box.include_triangle(triangles_[index]);
-    hierarchy_->quantize(leaves[index].m_quantizedAabbMin, to_bullet_vector(box.min), 0);
-    hierarchy_->quantize(leaves[index].m_quantizedAabbMax, to_bullet_vector(box.max), 1);
-    leaves[index].m_escapeIndexOrTriangleIndex = index;
+SegmentClipper::SegmentClipper(Vector3 start, Vector3 end)
+    : start_{1.0 * start.x, 1.0 * start.y, 1.0 * start.z} {
+  for (std::size_t index = 0; index < axes.size(); ++index) {
+    const double offset = end.*axes[index] - start_[index];
+    inverse_offset_[index] = offset == 0 ? INFINITY : 1 / offset;
   }
-  hierarchy_->buildInternal();
 }
 
-CollisionMesh::~CollisionMesh() = default;
+// The margin covers the rounding, and keeps 0 out of a product with infinity.
+double SegmentClipper::find_entry(const Bounds& box) const {
+  constexpr double margin = 0.5;
+  double entry = -INFINITY;
+  double exit = INFINITY;
+  for (std::size_t index = 0; index < axes.size(); ++index) {
+    const double first = (box.min.*axes[index] - margin - start_[index]) * inverse_offset_[index];
+    const double second = (box.max.*axes[index] + margin - start_[index]) * inverse_offset_[index];
+    entry = std::max(entry, std::min(first, second));
+    exit = std::min(exit, std::max(first, second));
+  }
+  return entry <= std::min(exit, 1.0) && exit >= 0 ? entry : INFINITY;
+}
+
+CollisionMesh::CollisionMesh(std::vector<Triangle> triangles) : triangles_(std::move(triangles)) {
+  check_limit("the collision triangle count", triangles_.size(), max_triangle_count);
+  Node last_node{0, 0, triangles_.size()};
+  while (!last_node.is_leaf()) last_node = last_node.split_range().back();
+  boxes_.resize(last_node.index + 1);
+  build_node({0, 0, triangles_.size()});
+}
+
+void CollisionMesh::build_node(Node node) {
+  const std::span triangles = std::span(triangles_).subspan(node.begin, node.end - node.begin);
+  Bounds& box = boxes_[node.index];
+  if (node.is_leaf()) {
+    for (const Triangle& triangle : triangles) box.include_triangle(triangle);
+    return;
+  }
+  const std::array children = node.split_range();
+  std::ranges::nth_element(triangles, triangles.begin() + (children[0].end - node.begin), {},
+                           [axis = find_widest_axis(triangles)](const Triangle& triangle) {
+                             return sum_coordinates(triangle, axis);
+                           });
+  for (const Node& child : children) {
+    build_node(child);
+    box.include_point(boxes_[child.index].min);
+    box.include_point(boxes_[child.index].max);
+  }
+}
 
 void CollisionMesh::visit_triangles(const Bounds& box,
                                     const std::function<void(const Triangle&)>& visit) const {
-  if (hierarchy_ == nullptr || !bounds_.overlaps(box)) return;
-  TriangleCollector collector(triangles_);
-  hierarchy_->reportAabbOverlappingNodex(&collector, to_bullet_vector(box.min),
-                                         to_bullet_vector(box.max));
-  for (const Triangle* triangle : collector.candidates) visit(*triangle);
+  search_triangles(
+      /*limit=*/1, [&](const Bounds& other) { return box.overlaps(other) ? 0 : 1; }, visit);
 }
 
 std::optional<RayHit> CollisionMesh::cast_ray(Vector3 start, Vector3 end,
                                               std::size_t* test_count) const {
+  const SegmentClipper segment(start, end);
   std::optional<RayHit> nearest_hit;
-  std::size_t own_test_count = 0;
-  const auto test_triangle = [&](const Triangle& triangle) {
-    ++own_test_count;
-    const std::optional<RayHit> hit = intersect_triangle(triangle, start, end);
-    if (hit && (!nearest_hit || hit->precedes(*nearest_hit))) nearest_hit = hit;
-  };
-  const double section_count = std::ceil(get_distance(start, end) / max_section_length);
-  for (int index = 0; index < section_count; ++index) {
-    if (nearest_hit && nearest_hit->fraction < index / section_count) break;
-    Bounds box;
-    box.include_point(interpolate_position(start, end, index / section_count));
-    box.include_point(interpolate_position(start, end, (index + 1) / section_count));
-    ++own_test_count;
-    visit_triangles(box.add_margin(1), std::ref(test_triangle));
-  }
-  if (test_count != nullptr) *test_count += own_test_count;
+  double limit = 1;
+  const std::size_t cost = search_triangles(
+      limit, [&](const Bounds& box) { return segment.find_entry(box); },
+      [&](const Triangle& triangle) {
+        const std::optional<RayHit> hit = intersect_triangle(triangle, start, end);
+        if (!hit || (nearest_hit && !hit->precedes(*nearest_hit))) return;
+        nearest_hit = hit;
+        limit = hit->fraction;
+      });
+  if (test_count != nullptr) *test_count += cost;
   return nearest_hit;
 }
 

@@ -2,13 +2,10 @@
 #pragma once
 
 #include <functional>
-#include <memory>
 #include <optional>
 #include <tuple>
 
 #include "level/geometry.h"
-
-class btQuantizedBvh;  // NOLINT(readability-identifier-naming)
 
 namespace nimbara::level {
 
@@ -32,26 +29,81 @@ struct RayHit {
 // Returns the point at `fraction` of the segment, rounded to quanta.
 [[nodiscard]] Vector3 interpolate_position(Vector3 start, Vector3 end, double fraction);
 
-// Immutable, so any thread may query it. Bullet's bounding volume hierarchy only selects the
-// candidate triangles; no result depends on it or on the processor type.
+// Tests one segment against many boxes.
+class SegmentClipper {
+ public:
+  SegmentClipper(Vector3 start, Vector3 end);
+
+  // Returns a fraction below that of every point of the segment in `box`, or infinity if it passes
+  // the box by over a quantum.
+  [[nodiscard]] double find_entry(const Bounds& box) const;
+
+ private:
+  std::array<double, 3> start_;
+  std::array<double, 3> inverse_offset_;  // Infinite along an axis that the segment doesn't follow.
+};
+
+// Immutable, so any thread may query it. Its bounding volume hierarchy only selects the candidate
+// triangles; no result depends on the processor type.
 class CollisionMesh {
  public:
   // Requires at most max_triangle_count triangles.
   explicit CollisionMesh(std::vector<Triangle> triangles);
-  ~CollisionMesh();
+
+  // Calls visit(triangle) for at least the triangles whose boxes have an `estimate(box)` below
+  // `limit`, roughly in that order. No box may have a lower estimate than one that contains it.
+  // `visit` may lower `limit`. Returns the cost, in units of about 0.3 µs.
+  template <typename Estimator, typename Visitor>
+  std::size_t search_triangles(const double& limit, const Estimator& estimate,
+                               const Visitor& visit) const {
+    std::size_t box_count = 0;
+    std::size_t triangle_count = 0;
+    const auto search = [&](const auto& self, Node node) -> void {
+      if (node.is_leaf()) {
+        triangle_count += node.end - node.begin;
+        for (std::size_t index = node.begin; index < node.end; ++index) visit(triangles_[index]);
+        return;
+      }
+      const std::array children = node.split_range();
+      const std::array<double, 2> estimates{estimate(boxes_[children[0].index]),
+                                            estimate(boxes_[children[1].index])};
+      box_count += children.size();
+      const std::size_t first = estimates[1] < estimates[0] ? 1 : 0;
+      for (const std::size_t index : {first, 1 - first}) {
+        if (estimates[index] < limit) self(self, children[index]);
+      }
+    };
+    if (!triangles_.empty() && estimate(boxes_.front()) < limit)
+      search(search, {0, 0, triangles_.size()});
+    return 1 + (triangle_count + box_count / 4) / 8;
+  }
 
   // Visits at least the triangles whose bounding box overlaps `box`, in no specified order.
   void visit_triangles(const Bounds& box, const std::function<void(const Triangle&)>& visit) const;
 
-  // Returns the hit that is nearest to `start`. Adds the number of hierarchy searches and triangle
-  // tests to `*test_count`, unless that is null.
+  // Returns the hit that is nearest to `start`. Adds the search's cost to `*test_count`, unless
+  // that is null.
   [[nodiscard]] std::optional<RayHit> cast_ray(Vector3 start, Vector3 end,
                                                std::size_t* test_count = nullptr) const;
 
  private:
+  // The children of boxes_[N] are at 2 N + 1 and 2 N + 2, and have half of its triangles each.
+  struct Node {
+    [[nodiscard]] bool is_leaf() const { return end - begin <= 4; }
+    [[nodiscard]] std::array<Node, 2> split_range() const {
+      const std::size_t middle = begin + (end - begin) / 2;
+      return {{{2 * index + 1, begin, middle}, {2 * index + 2, middle, end}}};
+    }
+
+    std::size_t index = 0;
+    std::size_t begin = 0;  // Its range of triangles_.
+    std::size_t end = 0;
+  };
+
+  void build_node(Node node);
+
   std::vector<Triangle> triangles_;
-  Bounds bounds_;
-  std::unique_ptr<btQuantizedBvh> hierarchy_;  // Null without triangles.
+  std::vector<Bounds> boxes_;
 };
 
 }  // namespace nimbara::level

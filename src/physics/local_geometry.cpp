@@ -11,12 +11,11 @@ namespace {
 
 using glm::dvec3;
 
-// One search usually serves a whole step on foot. On dense ground, the cost grows with its area.
-constexpr Vector3 cache_margin{quanta_per_meter * 7 / 10, quanta_per_meter * 7 / 10,
-                               2 * quanta_per_meter};
 constexpr double max_bevel_width = 0.25 * quanta_per_meter;
 
 constexpr double max_ground_deviation = 0.15 * quanta_per_meter;  // From the feet, on open ground.
+// On denser ground, the other tests of a step cost less than this shortcut.
+constexpr int max_open_ground_triangle_count = 256;
 
 bool is_walkable_slope(double normal_z) {
   static const double min_normal_z = std::cos(glm::radians(double{level::agent_max_slope_degrees}));
@@ -48,6 +47,16 @@ std::optional<dvec3> separate_face(const std::array<dvec3, 3>& corners, const dv
   return normal * (glm::dot(point - corners[0], normal) / glm::dot(normal, normal));
 }
 
+double get_squared_distance(const level::Bounds& first, const level::Bounds& second) {
+  double squared_distance = 0;
+  for (const auto axis : {&Vector3::x, &Vector3::y, &Vector3::z}) {
+    const double gap = std::max({0.0, 1.0 * first.min.*axis - second.max.*axis,
+                                 1.0 * second.min.*axis - first.max.*axis});
+    squared_distance += gap * gap;
+  }
+  return squared_distance;
+}
+
 }  // namespace
 
 Vector3 to_displacement(const dvec3& vector) {
@@ -56,27 +65,40 @@ Vector3 to_displacement(const dvec3& vector) {
           static_cast<std::int32_t>(std::lround(vector.z))};
 }
 
-void LocalGeometry::cache_triangles(const level::Bounds& box) const {
-  if (cached_box_.overlaps({box.min, box.min}) && cached_box_.overlaps({box.max, box.max})) return;
-  cached_box_ = {box.min - cache_margin, box.max + cache_margin};
-  triangles_.clear();
-  const auto add_triangle = [&](const level::Triangle& triangle) {
-    triangles_.emplace_back(level::Bounds{}, &triangle).first.include_triangle(triangle);
+template <typename Estimator, typename Visitor>
+void LocalGeometry::search_triangles(const double& limit, const Estimator& estimate,
+                                     const Visitor& visit) const {
+  const auto count_estimate = [&](const level::Bounds& box) -> double {
+    ++box_test_count_;
+    return has_exceeded_test_count() ? INFINITY : estimate(box);
   };
-  mesh_.visit_triangles(cached_box_, add_triangle);
-  std::ranges::for_each(obstacles_, add_triangle);
+  const auto visit_if_near = [&](const level::Triangle& triangle) {
+    const auto [first, second, third] = triangle;
+    const level::Bounds box{
+        {std::min({first.x, second.x, third.x}), std::min({first.y, second.y, third.y}),
+         std::min({first.z, second.z, third.z})},
+        {std::max({first.x, second.x, third.x}), std::max({first.y, second.y, third.y}),
+         std::max({first.z, second.z, third.z})}};
+    if (!(count_estimate(box) < limit)) return;
+    box_test_count_ += box_count_per_test / 2;
+    visit(triangle);
+  };
+  std::ranges::for_each(obstacles_, visit_if_near);
+  mesh_.search_triangles(limit, count_estimate, visit_if_near);
 }
 
 std::optional<level::RayHit> LocalGeometry::cast_ray(Vector3 start, Vector3 end) const {
-  level::Bounds ray_bounds{start, start};
-  ray_bounds.include_point(end);
-  cache_triangles(ray_bounds);
+  const level::SegmentClipper segment(start, end);
   std::optional<level::RayHit> nearest_hit;
-  for (const auto& [bounds, triangle] : triangles_) {
-    if (!bounds.overlaps(ray_bounds)) continue;
-    const auto hit = level::intersect_triangle(*triangle, start, end);
-    if (hit && (!nearest_hit || hit->precedes(*nearest_hit))) nearest_hit = hit;
-  }
+  double limit = 1;
+  search_triangles(
+      limit, [&](const level::Bounds& box) { return segment.find_entry(box); },
+      [&](const level::Triangle& triangle) {
+        const auto hit = level::intersect_triangle(triangle, start, end);
+        if (!hit || (nearest_hit && !hit->precedes(*nearest_hit))) return;
+        nearest_hit = hit;
+        limit = hit->fraction;
+      });
   return nearest_hit;
 }
 
@@ -126,10 +148,7 @@ bool LocalGeometry::is_open_ground(Vector3 start, Vector3 end) const {
   box.include_point(end);
   box = box.add_margin(body_radius);
   box.max.z += body_height;
-  cache_triangles(box);
-  return std::ranges::all_of(triangles_, [&](const auto& entry) {
-    if (!entry.first.overlaps(box)) return true;
-    const level::Triangle& triangle = *entry.second;
+  const auto is_ground = [&](const level::Triangle& triangle) {
     const dvec3 normal =
         glm::cross(to_vector(triangle[1] - triangle[0]), to_vector(triangle[2] - triangle[0]));
     const auto is_near_plane = [&](Vector3 feet) {
@@ -138,34 +157,42 @@ bool LocalGeometry::is_open_ground(Vector3 start, Vector3 end) const {
     };
     return is_near_plane(start) && is_near_plane(end) &&
            is_walkable_slope(std::abs(normal.z) / std::max(glm::length(normal), 1.0));
-  });
+  };
+  int triangle_count = 0;
+  double limit = 1;
+  search_triangles(
+      limit, [&](const level::Bounds& other) { return box.overlaps(other) ? 0 : 1; },
+      [&](const level::Triangle& triangle) {
+        if (++triangle_count > max_open_ground_triangle_count || !is_ground(triangle)) limit = 0;
+      });
+  return limit > 0;
 }
 
 std::optional<dvec3> LocalGeometry::find_overlap(const Capsule& capsule, Vector3 feet) const {
   const level::Bounds axis{feet + Vector3{0, 0, capsule.lower_height},
                            feet + Vector3{0, 0, capsule.upper_height}};
-  const level::Bounds capsule_bounds = axis.add_margin(static_cast<std::int32_t>(capsule.radius));
-  cache_triangles(capsule_bounds);
   std::optional<dvec3> shortest_vector;
+  double squared_distance = capsule.radius * capsule.radius;
   const auto add_candidate = [&](const std::optional<dvec3>& vector) {
-    if (vector &&
-        glm::length(*vector) < (shortest_vector ? glm::length(*shortest_vector) : capsule.radius)) {
-      shortest_vector = vector;
-    }
+    if (!vector || !(glm::dot(*vector, *vector) < squared_distance)) return;
+    shortest_vector = vector;
+    squared_distance = glm::dot(*vector, *vector);
   };
-  for (const auto& [bounds, triangle] : triangles_) {
-    if (!bounds.overlaps(capsule_bounds)) continue;
-    if (level::intersect_triangle(*triangle, axis.min, axis.max)) return dvec3{0, 0, 0};
-    std::array<dvec3, 3> corners{};
-    std::ranges::transform(*triangle, corners.begin(),
-                           [&](Vector3 vertex) { return to_vector(vertex - feet); });
-    add_candidate(separate_face(corners, {0, 0, capsule.lower_height}));
-    add_candidate(separate_face(corners, {0, 0, capsule.upper_height}));
-    for (std::size_t index = 0; index < corners.size(); ++index) {
-      add_candidate(separate_edge(corners[index], corners[(index + 1) % 3], capsule.lower_height,
-                                  capsule.upper_height));
-    }
-  }
+  search_triangles(
+      squared_distance, [&](const level::Bounds& box) { return get_squared_distance(axis, box); },
+      [&](const level::Triangle& triangle) {
+        if (level::intersect_triangle(triangle, axis.min, axis.max))
+          return add_candidate(dvec3{0, 0, 0});
+        std::array<dvec3, 3> corners{};
+        std::ranges::transform(triangle, corners.begin(),
+                               [&](Vector3 vertex) { return to_vector(vertex - feet); });
+        add_candidate(separate_face(corners, {0, 0, capsule.lower_height}));
+        add_candidate(separate_face(corners, {0, 0, capsule.upper_height}));
+        for (std::size_t index = 0; index < corners.size(); ++index) {
+          add_candidate(separate_edge(corners[index], corners[(index + 1) % 3], capsule.lower_height,
+                                      capsule.upper_height));
+        }
+      });
   return shortest_vector;
 }
 

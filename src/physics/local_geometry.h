@@ -1,4 +1,4 @@
-// The queries of one move. Those that are close together share one search of the level.
+// The queries of one move.
 #pragma once
 
 #include <glm/vec3.hpp>
@@ -20,8 +20,14 @@ class LocalGeometry {
  public:
   // The plane z = floor_height and `obstacles` are solid too. It copies neither set of triangles.
   explicit LocalGeometry(const level::CollisionMesh& mesh, std::int32_t floor_height = 0,
-                         std::span<const level::Triangle> obstacles = {})
-      : mesh_(mesh), floor_height_(floor_height), obstacles_(obstacles) {}
+                         std::span<const level::Triangle> obstacles = {},
+                         std::size_t max_test_count = SIZE_MAX)
+      : mesh_(mesh), floor_height_(floor_height), obstacles_(obstacles), max_test_count_(max_test_count) {}
+
+  // The cost of all queries so far, as in CollisionMesh::search_triangles.
+  [[nodiscard]] std::size_t get_test_count() const { return box_test_count_ / box_count_per_test; }
+  // If it is true, queries have ignored the level, so every result must be discarded.
+  [[nodiscard]] bool has_exceeded_test_count() const { return get_test_count() > max_test_count_; }
 
   [[nodiscard]] std::int32_t get_floor_height() const { return floor_height_; }
   [[nodiscard]] std::optional<level::RayHit> cast_ray(Vector3 start, Vector3 end) const;
@@ -37,15 +43,18 @@ class LocalGeometry {
   [[nodiscard]] std::optional<glm::dvec3> find_overlap(const Capsule& capsule, Vector3 feet) const;
 
  private:
+  static constexpr std::size_t box_count_per_test = 16;
+
   [[nodiscard]] std::optional<Ground> probe_ground(Vector3 feet, std::int32_t max_depth) const;
-  // Makes triangles_ include every triangle whose bounds overlap `box`.
-  void cache_triangles(const level::Bounds& box) const;
+  // Like CollisionMesh::search_triangles, with the obstacles.
+  template <typename Estimator, typename Visitor>
+  void search_triangles(const double& limit, const Estimator& estimate, const Visitor& visit) const;
 
   const level::CollisionMesh& mesh_;
   std::int32_t floor_height_;
   std::span<const level::Triangle> obstacles_;
-  mutable level::Bounds cached_box_;
-  mutable std::vector<std::pair<level::Bounds, const level::Triangle*>> triangles_;
+  std::size_t max_test_count_;
+  mutable std::size_t box_test_count_ = 0;  // A triangle counts as several boxes.
 };
 
 [[nodiscard]] inline glm::dvec3 to_vector(Vector3 offset) { return {offset.x, offset.y, offset.z}; }

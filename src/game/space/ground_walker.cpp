@@ -178,8 +178,7 @@ std::uint32_t GroundWalker::count_section_steps(Vector3 start, Vector3 velocity,
                                                 std::uint32_t step_count) const {
   constexpr Vector3 ankle{0, 0, max_height_error};  // The ground may continue below a ramp.
   constexpr Vector3 knee{0, 0, physics::step_height + 1};
-  level::Bounds box{start, start};
-  box.include_point(start + multiply_vector(velocity, step_count));
+  const level::SegmentClipper segment(start, start + multiply_vector(velocity, step_count));
   boost::container::small_vector<StepRange, 16> ranges{StepRange{1, step_count}};
   ranges[0].require_near_plane({0, 0, floor_height_ - start.z}, {0, 0, 1}, velocity);
   const auto add_triangle = [&](const level::Triangle& triangle) {
@@ -188,7 +187,10 @@ std::uint32_t GroundWalker::count_section_steps(Vector3 start, Vector3 velocity,
     const StepRange range = find_supported_steps(triangle, start, velocity, {1, step_count});
     if (!range.is_empty()) ranges.push_back(range);
   };
-  mesh_.visit_triangles({box.min - ankle, box.max + knee}, std::ref(add_triangle));
+  mesh_.search_triangles(
+      /*limit=*/1,
+      [&](const level::Bounds& box) { return segment.find_entry({box.min - knee, box.max + ankle}); },
+      add_triangle);
   std::ranges::sort(ranges, {}, &StepRange::first);
   std::int64_t supported_count = 0;
   for (const StepRange& range : ranges) {

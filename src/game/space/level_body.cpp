@@ -137,8 +137,10 @@ BodyStep step_level_body(const ObstacleMap& obstacles, const Object& root,
   const std::vector<level::Triangle> triangles = collect_box_triangles(
       obstacles, root.pose, static_cast<std::int32_t>(length + fall_length) + quanta_per_meter);
   const physics::LocalGeometry geometry(*mesh, terrain.get_floor_height(root.pose.instance),
-                                        triangles);
+                                        triangles, command.max_test_count);
   BodyStep step = BodyStepper(terrain, geometry, root, command).take_step();
+  if (geometry.has_exceeded_test_count()) step = {.body = get_packed_body(root.motion_state)};
+  step.test_count = geometry.get_test_count();
   step.is_above_door = !triangles.empty() && is_above_door(obstacles, root.pose);
   return step;
 }

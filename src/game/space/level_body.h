@@ -20,6 +20,7 @@ struct BodyCommand {
   bool is_jump = false;
   physics::ReportLimits limits;
   bool has_second_begun = false;  // On the world clock, since the previous step.
+  std::size_t max_test_count = SIZE_MAX;  // The limit of the step's cost, as in LocalGeometry.
 };
 
 struct BodyStep {
@@ -29,6 +30,7 @@ struct BodyStep {
   // teleport.
   physics::Violation violation = physics::Violation::none;
   bool is_above_door = false;  // So it may lose its ground at any time.
+  std::size_t test_count = 0;  // Above BodyCommand::max_test_count, the step has changed nothing.
 };
 
 // Requires that the instance of `root` has a level. While that is not loaded, nothing moves.

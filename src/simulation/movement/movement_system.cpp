@@ -195,6 +195,7 @@ void MovementSystem::start_pass(proto::BatchType type, Slot slot) {
 
 // Skipped slots count as at most one second, so a stall logs nobody out.
 void MovementSystem::start_step(Slot previous_slot, Slot slot) {
+  geometry_budget_.start_step();
   const std::uint64_t tick_hz = context_.definition.tick_hz();
   has_second_begun_ = to_number(slot) / tick_hz != to_number(previous_slot) / tick_hz;
 }
@@ -446,10 +447,12 @@ std::optional<MovementSystem::Motion> MovementSystem::steer_on_level(const game:
   const Vector3 reach = game::limit_length({command.vector.x, command.vector.y, 0},
                                            command.limits.get_max_allowance());
   if (!load_doors(reach == Vector3{} ? Vector3{0, 0, -1} : reach)) return std::nullopt;
+  command.max_test_count = geometry_budget_.get_max_test_count(root.id);
   const game::BodyStep step = game::step_level_body(writer_.get_obstacles(), root, command);
   motion.displacement = step.displacement;
   motion.body_step = step;
-  motion.is_resting = command.type == none && step.displacement == Vector3{} &&
+  const bool is_complete = geometry_budget_.record_step(root.id, step.test_count);
+  motion.is_resting = is_complete && command.type == none && step.displacement == Vector3{} &&
                       !step.is_above_door && step.body == game::PackedBody{} &&
                       game::get_packed_body(root.motion_state) == game::PackedBody{};
   return motion;

@@ -10,6 +10,7 @@
 #include "game/transaction/constants.h"
 #include "protocol/codec/step_encoder.h"
 #include "simulation/handoff/handoff_planner.h"
+#include "simulation/movement/geometry_budget.h"
 #include "simulation/movement/index_set.h"
 
 namespace nimbara::simulation {
@@ -129,6 +130,7 @@ class MovementSystem {
   ControllerTable& controllers_;
   HandoffPlanner& planner_;
   StepEncoder encoder_;
+  GeometryBudget geometry_budget_{context_.step_duration};
   std::vector<MotionStateRow> motion_rows_;
 
   std::uint64_t pass_ = 0;

@@ -173,5 +173,39 @@ TEST_F(CapsuleControllerTest, RandomWalkPassesNoSurfaceAndNeverHovers) {
   EXPECT_GT(total_distance_m, 40 * 100);
 }
 
+TEST_F(CapsuleControllerTest, DenseColumnCostsLittleAndStopsTheBody) {
+  constexpr int segment_count = 400;
+  const auto get_vertex = [](int column, int row) {
+    const double angle = 6.283185307 * column / segment_count;
+    const double z_m = 2.5 * row / segment_count;
+    const double radius_m = 0.5 + 0.02 * std::sin(9 * z_m);
+    return make_position(radius_m * std::cos(angle), radius_m * std::sin(angle), z_m);
+  };
+  for (int column = 0; column < segment_count; ++column) {
+    for (int row = 0; row < segment_count; ++row) {
+      const Vector3 first = get_vertex(column, row);
+      const Vector3 last = get_vertex(column + 1, row + 1);
+      triangles_.push_back({first, get_vertex(column + 1, row), last});
+      triangles_.push_back({first, last, get_vertex(column, row + 1)});
+    }
+  }
+  body_ = {make_position(-0.8, 0, 0)};
+  const LocalGeometry geometry = get_geometry();
+  const Body body = step_body(geometry, body_, {make_position(0.4, 0, 0)}, step_duration);
+  EXPECT_GT(to_meters(get_distance(body.position, {})), 0.76);
+  EXPECT_LT(geometry.get_test_count(), triangles_.size() / 10);
+
+  // The ray passes the column, which is inside the ray's bounding box.
+  std::size_t test_count = 0;
+  EXPECT_FALSE(
+      get_mesh().cast_ray(make_position(-1, -3.5, 1.5), make_position(4, 1, 0.2), &test_count));
+  EXPECT_LT(test_count, 10U);
+
+  const LocalGeometry limited_geometry(get_mesh(), 0, {}, /*max_test_count=*/10);
+  std::ignore = step_body(limited_geometry, body_, {make_position(0.4, 0, 0)}, step_duration);
+  EXPECT_TRUE(limited_geometry.has_exceeded_test_count());
+  EXPECT_LT(limited_geometry.get_test_count(), 20U);
+}
+
 }  // namespace
 }  // namespace nimbara::physics
