@@ -30,6 +30,12 @@ bool FixedLevel::touches_box(const level::Bounds& box) const {
 }
 
 bool FixedLevel::obstructs_sight(Vector3 actor, Vector3 target) const {
+  return std::ranges::all_of(list_sight_rays(actor, target), [&](const Ray& ray) {
+    return mesh->cast_ray(ray.first, ray.second).has_value();
+  });
+}
+
+std::array<FixedLevel::Ray, 2> FixedLevel::list_sight_rays(Vector3 actor, Vector3 target) const {
   const auto get_foot = [](Vector3 position) { return position + Vector3{0, 0, to_quanta(0.25)}; };
   const auto find_eye = [&](Vector3 position) {
     Vector3 eye = position + Vector3{0, 0, to_quanta(1.5)};
@@ -38,7 +44,7 @@ bool FixedLevel::obstructs_sight(Vector3 actor, Vector3 target) const {
     return eye;
   };
   const Vector3 eye = find_eye(actor);
-  return mesh->cast_ray(eye, get_foot(target)) && mesh->cast_ray(eye, find_eye(target));
+  return {{{eye, get_foot(target)}, {eye, find_eye(target)}}};
 }
 
 }  // namespace nimbara::bench

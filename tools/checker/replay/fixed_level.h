@@ -6,10 +6,14 @@
 namespace nimbara::bench {
 
 struct FixedLevel {
+  using Ray = std::pair<Vector3, Vector3>;
+
   // It may also return true for a box that is just beside a triangle, in that triangle's plane.
   [[nodiscard]] bool touches_box(const level::Bounds& box) const;
   // The rule of "Line of sight" in docs/guides/levels.md. Both arguments are positions of feet.
   [[nodiscard]] bool obstructs_sight(Vector3 actor, Vector3 target) const;
+  // One of them must be clear of the level, the buildings and the closed doors.
+  [[nodiscard]] std::array<Ray, 2> list_sight_rays(Vector3 actor, Vector3 target) const;
 
   std::shared_ptr<const level::CollisionMesh> mesh;
   std::int32_t floor_height = 0;

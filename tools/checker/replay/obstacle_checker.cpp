@@ -18,20 +18,29 @@ Obstruction ObstacleChecker::find_obstruction(ObjectId actor, ObjectId target) c
   const InstanceId instance = find_snapshot(actor).details->instance;
   const bool has_level = state_.movement_limits.has_level(instance);
   const SightLine line(find_snapshot(actor), find_snapshot(target), has_level);
-  if (std::ranges::any_of(state_.shard->definition.buildings(),
-                          [&](const auto& building) { return line.crosses_building(building); })) {
-    return Obstruction::certain;
+  const auto find_box_obstruction = [&](const SightLine& segment) {
+    if (std::ranges::any_of(state_.shard->definition.buildings(), [&](const auto& building) {
+          return segment.crosses_building(building);
+        })) {
+      return Obstruction::certain;
+    }
+    Obstruction obstruction = Obstruction::none;
+    for (const ObjectId door :
+         state_.doors.find_doors(find_snapshot(actor).position, find_snapshot(target).position)) {
+      obstruction = std::max(obstruction, verify_door(segment, state_.timeline.find_object(door)));
+    }
+    return obstruction;
+  };
+  Obstruction sight = has_level ? Obstruction::uncertain : Obstruction::none;
+  if (const FixedLevel* level = state_.movement_limits.find_fixed_level(instance)) {
+    sight = Obstruction::certain;
+    for (const auto& [start, end] :
+         level->list_sight_rays(find_snapshot(actor).position, line.get_end())) {
+      if (!level->mesh->cast_ray(start, end))
+        sight = std::min(sight, find_box_obstruction({instance, start, end}));
+    }
   }
-  const FixedLevel* level = state_.movement_limits.find_fixed_level(instance);
-  if (level != nullptr && level->obstructs_sight(find_snapshot(actor).position, line.get_end()))
-    return Obstruction::certain;
-  Obstruction obstruction =
-      has_level && level == nullptr ? Obstruction::uncertain : Obstruction::none;
-  for (const ObjectId door :
-       state_.doors.find_doors(find_snapshot(actor).position, find_snapshot(target).position)) {
-    obstruction = std::max(obstruction, verify_door(line, state_.timeline.find_object(door)));
-  }
-  return obstruction;
+  return std::max(sight, find_box_obstruction(line));
 }
 
 BatchNumber ObstacleChecker::find_confirmed_step(PartitionId partition,

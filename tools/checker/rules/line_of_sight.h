@@ -27,6 +27,8 @@ class DoorIndex {
 class SightLine {
  public:
   SightLine(const ObjectSnapshot& actor, const ObjectSnapshot& target, bool has_level);
+  SightLine(InstanceId instance, Vector3 start, Vector3 end)
+      : instance_(instance), start_(start), end_(end) {}
 
   [[nodiscard]] Vector3 get_end() const { return end_; }
   [[nodiscard]] bool crosses_building(const proto::Building& building) const;
