@@ -57,7 +57,8 @@ void measure_collisions(const level::LoadedLevel& level, const std::vector<Vecto
   }
   print_cpu_time("line of sight of 10 m", query_count, [&](int index) {
     std::ignore = game::is_sight_obstructed(level, positions[index],
-                                            positions[index] + make_offset(10, index));
+                                            positions[index] + make_offset(10, index),
+                                            [](Vector3, Vector3) { return false; });
   });
   for (const double speed_mps : {1.4, 8.0}) {
     print_cpu_time(fmt::format("capsule step at {} m/s", speed_mps), query_count, [&](int index) {

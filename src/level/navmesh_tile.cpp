@@ -11,6 +11,7 @@
 
 #include "level/limits.h"
 #include "level/navmesh.h"
+#include "level/polygon_splitter.h"
 
 namespace nimbara::level {
 namespace {
@@ -25,7 +26,7 @@ const int agent_height = static_cast<int>(std::lround(agent_height_m / cell_heig
 const int agent_step_height = static_cast<int>(std::lround(agent_step_height_m / cell_height_m));
 constexpr int min_region_area = 16;
 constexpr int merged_region_area = 400;
-constexpr float max_contour_error = 1;
+constexpr float max_contour_error = 0.9F;  // Below agent_radius, or a path could touch a corner.
 
 constexpr float detail_sample_interval_m = 3;
 constexpr float max_detail_error_m = 0.2F;
@@ -122,11 +123,14 @@ SweepCounts count_runs_and_regions(const rcCompactHeightfield& surface) {
   };
   std::vector<Run> runs;
   std::vector<int> run_indexes(surface.spanCount, no_run);
-  const auto find_adjacent_run = [&](int x, int y, const rcCompactSpan& span, int direction) {
+  const auto find_adjacent_run = [&](int x, int y, int span_index, int direction) {
+    const rcCompactSpan& span = surface.spans[span_index];
     if (rcGetCon(span, direction) == RC_NOT_CONNECTED) return no_run;
     const int cell_index =
         x + rcGetDirOffsetX(direction) + (y + rcGetDirOffsetY(direction)) * grid_width;
-    return run_indexes[surface.cells[cell_index].index + rcGetCon(span, direction)];
+    const int other_index = surface.cells[cell_index].index + rcGetCon(span, direction);
+    return surface.areas[other_index] == surface.areas[span_index] ? run_indexes[other_index]
+                                                                   : no_run;
   };
   const auto add_link = [](int& link, int run) {
     link = link == no_run || link == run ? run : several_runs;
@@ -138,12 +142,12 @@ SweepCounts count_runs_and_regions(const rcCompactHeightfield& surface) {
       const rcCompactCell cell = surface.cells[x + y * grid_width];
       for (int index = cell.index; index < cell.index + cell.count; ++index) {
         if (surface.areas[index] == RC_NULL_AREA) continue;
-        int& run = run_indexes[index] = find_adjacent_run(x, y, surface.spans[index], west);
+        int& run = run_indexes[index] = find_adjacent_run(x, y, index, west);
         if (run == no_run) {
           run = static_cast<int>(runs.size());
           runs.emplace_back();
         }
-        const int previous_run = find_adjacent_run(x, y, surface.spans[index], north);
+        const int previous_run = find_adjacent_run(x, y, index, north);
         if (previous_run == no_run) continue;
         add_link(runs[run].predecessor, previous_run);
         add_link(runs[previous_run].successor, run);
@@ -182,7 +186,8 @@ void partition_surface(ErrorContext& context, rcCompactHeightfield& surface) {
   context.check_result(is_successful);
 }
 
-RecastPointer<rcCompactHeightfield> build_regions(ErrorContext& context, rcHeightfield& voxels) {
+RecastPointer<rcCompactHeightfield> find_walkable_surface(ErrorContext& context,
+                                                          rcHeightfield& voxels) {
   rcFilterLowHangingWalkableObstacles(&context, agent_step_height, voxels);
   rcFilterLedgeSpans(&context, agent_height, agent_step_height, voxels);
   rcFilterWalkableLowHeightSpans(&context, agent_height, voxels);
@@ -190,7 +195,6 @@ RecastPointer<rcCompactHeightfield> build_regions(ErrorContext& context, rcHeigh
   context.check_result(
       rcBuildCompactHeightfield(&context, agent_height, agent_step_height, voxels, *surface));
   context.check_result(rcErodeWalkableArea(&context, agent_radius, *surface));
-  partition_surface(context, *surface);
   return surface;
 }
 
@@ -233,18 +237,23 @@ std::string encode_tile(TileCoordinates tile, const rcPolyMesh& mesh,
 
 BakedTile bake_tile(TileCoordinates tile, std::span<const RecastTriangle> triangles) {
   ErrorContext context;
-  const auto surface = build_regions(context, *rasterize_triangles(context, tile, triangles));
-  const auto contours = own_object(rcAllocContourSet(), rcFreeContourSet);
-  context.check_result(
-      rcBuildContours(&context, *surface, max_contour_error, /*maxEdgeLen=*/0, *contours));
-  if (contours->nconts == 0) return {};
-  const auto mesh = own_object(rcAllocPolyMesh(), rcFreePolyMesh);
-  context.check_result(rcBuildPolyMesh(&context, *contours, DT_VERTS_PER_POLYGON, *mesh));
-  if (mesh->npolys == 0) return {};
-  const auto detail = own_object(rcAllocPolyMeshDetail(), rcFreePolyMeshDetail);
-  context.check_result(rcBuildPolyMeshDetail(&context, *mesh, *surface, detail_sample_interval_m,
-                                             max_detail_error_m, *detail));
-  return {encode_tile(tile, *mesh, *detail), static_cast<std::size_t>(mesh->npolys)};
+  const auto surface =
+      find_walkable_surface(context, *rasterize_triangles(context, tile, triangles));
+  for (PolygonSplitter splitter;;) {
+    partition_surface(context, *surface);
+    const auto contours = own_object(rcAllocContourSet(), rcFreeContourSet);
+    context.check_result(
+        rcBuildContours(&context, *surface, max_contour_error, /*maxEdgeLen=*/0, *contours));
+    if (contours->nconts == 0) return {};
+    const auto mesh = own_object(rcAllocPolyMesh(), rcFreePolyMesh);
+    context.check_result(rcBuildPolyMesh(&context, *contours, DT_VERTS_PER_POLYGON, *mesh));
+    if (mesh->npolys == 0) return {};
+    const auto detail = own_object(rcAllocPolyMeshDetail(), rcFreePolyMeshDetail);
+    context.check_result(rcBuildPolyMeshDetail(&context, *mesh, *surface, detail_sample_interval_m,
+                                               max_detail_error_m, *detail));
+    if (!splitter.split_uneven_polygons(*mesh, *detail, *surface))
+      return {encode_tile(tile, *mesh, *detail), static_cast<std::size_t>(mesh->npolys)};
+  }
 }
 
 }  // namespace nimbara::level

@@ -3,7 +3,8 @@
 #include <recastnavigation/DetourCommon.h>
 #include <recastnavigation/DetourNavMeshQuery.h>
 
-#include <optional>
+#include <algorithm>
+#include <span>
 
 #include "core/check.h"
 #include "level/ground_path.h"
@@ -24,17 +25,30 @@ void check_status(dtStatus status) {
   NIMBARA_CHECK(!dtStatusFailed(status), "Detour returned the status {:#x}", status);
 }
 
-std::optional<Endpoint> find_endpoint(const dtNavMeshQuery& query, RecastPoint point) {
+// Returns the walkable points within max_snap_offset_m of `point`, the nearest first.
+std::vector<Endpoint> list_endpoints(const dtNavMeshQuery& query, RecastPoint point) {
   const dtQueryFilter filter;
-  Endpoint endpoint;
-  check_status(query.findNearestPoly(point.data(), max_snap_offset_m.data(), &filter,
-                                     &endpoint.polygon, endpoint.point.data()));
-  if (endpoint.polygon == 0) return std::nullopt;
-  // Detour applies the offsets only to the bounding boxes of polygons.
-  for (std::size_t axis = 0; axis < point.size(); ++axis) {
-    if (std::abs(endpoint.point[axis] - point[axis]) > max_snap_offset_m[axis]) return std::nullopt;
+  std::array<dtPolyRef, 128> polygons{};
+  int polygon_count = 0;
+  check_status(query.queryPolygons(point.data(), max_snap_offset_m.data(), &filter, polygons.data(),
+                                   &polygon_count, polygons.size()));
+  std::vector<Endpoint> endpoints;
+  for (const dtPolyRef polygon : std::span(polygons).first(polygon_count)) {
+    Endpoint endpoint{polygon};
+    check_status(query.closestPointOnPoly(polygon, point.data(), endpoint.point.data(), nullptr));
+    // Detour applies the offsets only to the bounding boxes of polygons.
+    if (std::ranges::all_of(std::array{0, 1, 2}, [&](int axis) {
+          return std::abs(endpoint.point[axis] - point[axis]) <= max_snap_offset_m[axis];
+        })) {
+      endpoints.push_back(endpoint);
+    }
   }
-  return endpoint;
+  std::ranges::stable_sort(endpoints, {}, [&](const Endpoint& endpoint) {
+    // Like Detour, it ignores an error of the height that is below a step.
+    const float rise = std::max(std::abs(endpoint.point[1] - point[1]) - agent_step_height_m, 0.0F);
+    return dtVdist2DSqr(endpoint.point.data(), point.data()) + rise * rise;
+  });
+  return endpoints;
 }
 
 }  // namespace
@@ -80,15 +94,28 @@ PathFinder::PathFinder(Navmesh navmesh, std::shared_ptr<const CollisionMesh> gro
 }
 
 PathResult PathFinder::find_path(Vector3 start, Vector3 destination, int node_budget) {
-  const auto first = find_endpoint(*query_, to_recast_point(start, navmesh_.origin));
-  if (!first) return {PathStatus::start_not_walkable};
-  const auto last = find_endpoint(*query_, to_recast_point(destination, navmesh_.origin));
-  if (!last) return {PathStatus::destination_not_walkable};
+  PathResult result;
+  const auto find_reachable_endpoint = [&](const std::vector<Endpoint>& endpoints,
+                                           Vector3 position) {
+    const Vector3 knee{0, 0, to_quanta(agent_step_height_m) + 1};
+    return std::ranges::find_if(endpoints, [&](const Endpoint& endpoint) {
+      return !ground_->cast_ray(position + knee,
+                                to_city_position(endpoint.point.data(), navmesh_.origin) + knee,
+                                &result.test_count);
+    });
+  };
+  const auto starts = list_endpoints(*query_, to_recast_point(start, navmesh_.origin));
+  const auto first = find_reachable_endpoint(starts, start);
+  if (first == starts.end()) return {PathStatus::start_not_walkable};
+  const auto ends = list_endpoints(*query_, to_recast_point(destination, navmesh_.origin));
+  if (ends.empty()) return {PathStatus::destination_not_walkable};
+  // A destination may be inside a solid object, beside which the path then ends.
+  auto last = find_reachable_endpoint(ends, destination);
+  if (last == ends.end()) last = ends.begin();
 
   const dtQueryFilter filter;
   check_status(query_->initSlicedFindPath(first->polygon, last->polygon, first->point.data(),
                                           last->point.data(), &filter));
-  PathResult result;
   const dtStatus status = query_->updateSlicedFindPath(node_budget, &result.search_node_count);
   check_status(status);
   result.status = PathStatus::search_limit_exceeded;

@@ -40,7 +40,8 @@ class PathFinder {
   // Throws std::runtime_error if a tile is damaged, or from an incompatible version of Detour.
   PathFinder(Navmesh navmesh, std::shared_ptr<const CollisionMesh> ground);
 
-  // Moves each position to the nearest walkable point, which must be within 1 m on each axis.
+  // Moves each position to the nearest walkable point, which must be within 1 m on each axis,
+  // and for the start behind no wall.
   // The result does not depend on earlier queries. The search expands at most `node_budget`
   // polygons.
   [[nodiscard]] PathResult find_path(Vector3 start, Vector3 destination,

@@ -109,11 +109,13 @@ class BodyMover {
   }
 
   // A report may have left the body nearer to a wall than its radius. It must get no nearer.
+  // If a ceiling crosses its axis, only the core shows that.
   [[nodiscard]] bool is_leaving_overlap(Vector3 target) const {
     const std::optional<glm::dvec3> separation = geometry_.find_overlap(body_capsule, position_);
     if (!separation) return false;
     const std::optional<glm::dvec3> next_separation = geometry_.find_overlap(body_capsule, target);
-    return !next_separation || glm::length(*next_separation) >= glm::length(*separation) - 1e-6;
+    return (!next_separation || glm::length(*next_separation) >= glm::length(*separation) - 1e-6) &&
+           geometry_.can_move_core(position_, target);
   }
 
   [[nodiscard]] std::optional<Vector3> plan_substep(Vector3 target) const {

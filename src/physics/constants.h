@@ -20,6 +20,10 @@ inline constexpr auto body_height =
     static_cast<std::int32_t>(level::agent_height_m * quanta_per_meter);
 inline constexpr Capsule body_capsule{step_height + body_radius, body_height - body_radius,
                                       body_radius};
+// No move and no report takes it into a surface. It fits inside any engine's capsule, also a
+// crouching one, but through no gap below 20 cm.
+inline constexpr Capsule core_capsule{quanta_per_meter * 6 / 10, quanta_per_meter,
+                                      0.1 * quanta_per_meter};
 // Ground within this distance of its axis carries a body: across a crack, or beyond an edge.
 inline constexpr std::int32_t support_radius = body_radius;
 

@@ -50,8 +50,8 @@ std::optional<dvec3> separate_face(const std::array<dvec3, 3>& corners, const dv
 double get_squared_distance(const level::Bounds& first, const level::Bounds& second) {
   double squared_distance = 0;
   for (const auto axis : {&Vector3::x, &Vector3::y, &Vector3::z}) {
-    const double gap = std::max({0.0, 1.0 * first.min.*axis - second.max.*axis,
-                                 1.0 * second.min.*axis - first.max.*axis});
+    const double gap = std::max(
+        {0.0, 1.0 * first.min.*axis - second.max.*axis, 1.0 * second.min.*axis - first.max.*axis});
     squared_distance += gap * gap;
   }
   return squared_distance;
@@ -113,13 +113,19 @@ std::optional<Ground> LocalGeometry::probe_ground(Vector3 feet, std::int32_t max
   return std::nullopt;
 }
 
+bool LocalGeometry::is_reachable(Vector3 feet, Vector3 offset) const {
+  const Vector3 knee = feet + Vector3{0, 0, step_height + 1};
+  return offset == Vector3{} || !cast_ray(knee, knee + offset);
+}
+
 std::optional<Ground> LocalGeometry::find_ground(Vector3 feet, std::int32_t max_depth) const {
   std::optional<Ground> ground = probe_ground(feet, max_depth);
   if (!ground || ground->is_walkable) return ground;
   const Vector3 downhill = to_displacement(
       glm::normalize(dvec3{ground->normal.x, ground->normal.y, 0}) * max_bevel_width);
   const std::optional<Ground> tread = probe_ground(feet - downhill, max_depth);
-  ground->is_walkable = tread && tread->is_walkable && tread->height >= ground->height;
+  ground->is_walkable = tread && tread->is_walkable && tread->height >= ground->height &&
+                        is_reachable(feet, Vector3{} - downhill);
   return ground;
 }
 
@@ -137,7 +143,8 @@ std::optional<Ground> LocalGeometry::find_support(Vector3 feet, std::int32_t max
                                {-diagonal, diagonal},
                                {-diagonal, -diagonal}}) {
     const std::optional<Ground> ground = find_ground(feet + offset, max_depth);
-    if (ground && ground->is_walkable) return ground;
+    if (!ground || !is_reachable(feet, offset)) continue;  // A face may be inside a wall.
+    if (ground->is_walkable) return ground;
     if (!steep_ground) steep_ground = ground;
   }
   return steep_ground;
@@ -189,11 +196,27 @@ std::optional<dvec3> LocalGeometry::find_overlap(const Capsule& capsule, Vector3
         add_candidate(separate_face(corners, {0, 0, capsule.lower_height}));
         add_candidate(separate_face(corners, {0, 0, capsule.upper_height}));
         for (std::size_t index = 0; index < corners.size(); ++index) {
-          add_candidate(separate_edge(corners[index], corners[(index + 1) % 3], capsule.lower_height,
-                                      capsule.upper_height));
+          add_candidate(separate_edge(corners[index], corners[(index + 1) % 3],
+                                      capsule.lower_height, capsule.upper_height));
         }
       });
   return shortest_vector;
+}
+
+bool LocalGeometry::can_move_core(Vector3 start, Vector3 end) const {
+  const std::optional<dvec3> start_overlap = find_overlap(core_capsule, start);
+  const std::optional<dvec3> end_overlap = find_overlap(core_capsule, end);
+  if (!start_overlap) return !end_overlap;
+  // It leaves a surface on the side of its center.
+  const Vector3 center{0, 0, (core_capsule.lower_height + core_capsule.upper_height) / 2};
+  if (cast_ray(end + center, start + center).value_or(level::RayHit{1}).fraction < 1) return false;
+  // No direction gains distance from a surface that crosses the axis.
+  if (!end_overlap || *start_overlap == dvec3{0, 0, 0}) return true;
+  // Without a gain, it could slide along the surface into any gap.
+  constexpr double min_gain_per_distance = 0.25;
+  return glm::length(*end_overlap) + 1e-6 >=
+         glm::length(*start_overlap) +
+             min_gain_per_distance * get_distance(start, {end.x, end.y, start.z});
 }
 
 }  // namespace nimbara::physics

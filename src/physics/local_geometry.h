@@ -22,7 +22,10 @@ class LocalGeometry {
   explicit LocalGeometry(const level::CollisionMesh& mesh, std::int32_t floor_height = 0,
                          std::span<const level::Triangle> obstacles = {},
                          std::size_t max_test_count = SIZE_MAX)
-      : mesh_(mesh), floor_height_(floor_height), obstacles_(obstacles), max_test_count_(max_test_count) {}
+      : mesh_(mesh),
+        floor_height_(floor_height),
+        obstacles_(obstacles),
+        max_test_count_(max_test_count) {}
 
   // The cost of all queries so far, as in CollisionMesh::search_triangles.
   [[nodiscard]] std::size_t get_test_count() const { return box_test_count_ / box_count_per_test; }
@@ -41,11 +44,16 @@ class LocalGeometry {
   [[nodiscard]] bool is_open_ground(Vector3 start, Vector3 end) const;
   // Returns the shortest vector from a triangle to the capsule's axis, if it is below the radius.
   [[nodiscard]] std::optional<glm::dvec3> find_overlap(const Capsule& capsule, Vector3 feet) const;
+  // Returns whether core_capsule may move between two positions that are at most its diameter
+  // apart. One that a teleport or a door has put into a surface may only move away from that.
+  [[nodiscard]] bool can_move_core(Vector3 start, Vector3 end) const;
 
  private:
   static constexpr std::size_t box_count_per_test = 16;
 
   [[nodiscard]] std::optional<Ground> probe_ground(Vector3 feet, std::int32_t max_depth) const;
+  // Returns whether nothing is between `feet` and a point beside them, just above the step height.
+  [[nodiscard]] bool is_reachable(Vector3 feet, Vector3 offset) const;
   // Like CollisionMesh::search_triangles, with the obstacles.
   template <typename Estimator, typename Visitor>
   void search_triangles(const double& limit, const Estimator& estimate, const Visitor& visit) const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <glm/geometric.hpp>
+#include <utility>
 
 #include "core/planted_bugs.h"
 #include "level/navmesh.h"
@@ -12,8 +13,6 @@ namespace {
 
 // Reports may arrive this much later than their predecessors did.
 constexpr double max_jitter_s = 0.25;
-// It fits inside any engine's capsule, also a crouching one, but through no gap below 20 cm.
-constexpr Capsule core_capsule{quanta_per_meter * 6 / 10, quanta_per_meter, 0.1 * quanta_per_meter};
 // How far an engine's feet may be above and below the ground that carries them.
 constexpr std::int32_t support_depth = quanta_per_meter * 3 / 10;
 constexpr std::int32_t max_sink_depth = quanta_per_meter / 5;
@@ -53,20 +52,13 @@ bool is_resting_on_edge(const LocalGeometry& geometry, Vector3 position) {
   return measure_clearance(probe_depth) + min_contact_normal_z * probe_depth < measure_clearance(0);
 }
 
-// The samples are closer than the core's diameter, so no triangle fits between two. A core that a
-// teleport or a door has put into a surface may leave it on the side of its center.
+// The samples are closer than the core's diameter, so no triangle fits between two.
 bool is_segment_free(const LocalGeometry& geometry, Vector3 start, Vector3 end) {
-  const Vector3 center{0, 0, (core_capsule.lower_height + core_capsule.upper_height) / 2};
-  bool is_leaving = geometry.find_overlap(core_capsule, start).has_value();
-  if (is_leaving &&
-      geometry.cast_ray(end + center, start + center).value_or(level::RayHit{1}).fraction < 1)
-    return false;
   const double sample_count = std::ceil(get_distance(start, end) / core_capsule.radius);
+  Vector3 previous_sample = start;
   for (int index = 1; index <= sample_count; ++index) {
     const Vector3 sample = level::interpolate_position(start, end, index / sample_count);
-    const bool has_overlap = geometry.find_overlap(core_capsule, sample).has_value();
-    if (has_overlap && !is_leaving) return false;
-    is_leaving = has_overlap;
+    if (!geometry.can_move_core(std::exchange(previous_sample, sample), sample)) return false;
   }
   return true;
 }

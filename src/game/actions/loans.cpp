@@ -90,6 +90,14 @@ void repeat_motion(Transaction& transaction, const Object& lent, const Object& b
   }
 }
 
+// A path starts at the lent position, and its NPC tests no collisions.
+bool has_new_path(const Object& root, const proto::Object& copy) {
+  if (!is_npc(get_kind(root))) return false;
+  const proto::Route route = get_server_state(*root.data).route();
+  return route.is_navmesh_path() &&
+         route.SerializeAsString() != get_server_state(copy.data()).route().SerializeAsString();
+}
+
 }  // namespace
 
 bool has_pending_links(const proto::ObjectData& data) {
@@ -123,6 +131,7 @@ bool depends_on_lent_poses(const Transaction& transaction, const proto::Loan& lo
     const Object lent = get_lent_root(loan, id);
     if (has_assigned_lent_route(transaction, lent, *root)) return true;
     if (has_assigned_lent_location(transaction, lent, *root)) is_teleported = true;
+    if (has_new_path(*root, copy)) return true;
     if (linked_ids.contains(id)) is_linked = true;
     if (is_same_location(root->pose, lent.pose)) keeps_lent_location = true;
     if (!is_same_location(root->pose, from_proto(copy.pose()))) is_teleported = true;

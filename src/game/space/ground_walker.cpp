@@ -189,7 +189,9 @@ std::uint32_t GroundWalker::count_section_steps(Vector3 start, Vector3 velocity,
   };
   mesh_.search_triangles(
       /*limit=*/1,
-      [&](const level::Bounds& box) { return segment.find_entry({box.min - knee, box.max + ankle}); },
+      [&](const level::Bounds& box) {
+        return segment.find_entry({box.min - knee, box.max + ankle});
+      },
       add_triangle);
   std::ranges::sort(ranges, {}, &StepRange::first);
   std::int64_t supported_count = 0;

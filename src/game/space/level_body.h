@@ -19,7 +19,7 @@ struct BodyCommand {
   Vector3 vector;
   bool is_jump = false;
   physics::ReportLimits limits;
-  bool has_second_begun = false;  // On the world clock, since the previous step.
+  bool has_second_begun = false;          // On the world clock, since the previous step.
   std::size_t max_test_count = SIZE_MAX;  // The limit of the step's cost, as in LocalGeometry.
 };
 

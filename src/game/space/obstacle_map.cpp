@@ -40,7 +40,10 @@ bool ObstacleMap::is_ray_obstructed(const Pose& pose, Vector3 end) const {
 bool ObstacleMap::is_line_obstructed(const Pose& pose, Vector3 end) const {
   const level::LoadedLevel* level = terrain_.find_level(pose.instance);
   return crosses_box(pose, end) ||
-         (level != nullptr && is_sight_obstructed(*level, pose.position, end));
+         (level != nullptr &&
+          is_sight_obstructed(*level, pose.position, end, [&](Vector3 from, Vector3 to) {
+            return crosses_box({pose.instance, from}, to);
+          }));
 }
 
 }  // namespace nimbara::game

@@ -26,7 +26,7 @@ class ObstacleMap {
   }
 
   // Returns whether the line from `pose` to `end` crosses a box that contains neither of
-  // them, or whether the level obstructs the sight between them.
+  // them, or whether a level and its boxes together obstruct the sight between them.
   [[nodiscard]] bool is_line_obstructed(const Pose& pose, Vector3 end) const;
   // Likewise, but it tests the line itself against the level.
   [[nodiscard]] bool is_ray_obstructed(const Pose& pose, Vector3 end) const;

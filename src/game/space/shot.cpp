@@ -144,7 +144,13 @@ Shot trace_shot(const proto::MessagePayload::HealthChange& attack, const Object&
   };
   shot.muzzle =
       retract_point(attacker.position + Vector3{0, 0, physics::body_height / 2}, shot.muzzle);
-  shot.impact = retract_point({feet->x, feet->y, shot.impact.z}, shot.impact);
+  // A report may have taken the target under a ceiling that is lower than its axis.
+  const level::LoadedLevel* level = obstacles->get_terrain().find_level(attacker.instance);
+  shot.impact =
+      retract_point(level != nullptr && level->collision != nullptr
+                        ? find_body_point(*level->collision, *feet, shot.impact.z - feet->z)
+                        : Vector3{feet->x, feet->y, shot.impact.z},
+                    shot.impact);
   if (obstacles->is_ray_obstructed({attacker.instance, shot.muzzle}, shot.impact))
     shot.code = proto::RESULT_OBSTRUCTED;
   return shot;

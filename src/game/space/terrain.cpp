@@ -39,6 +39,8 @@ std::int32_t get_floor_height(const proto::WorldDefinition& definition, Instance
   return level == nullptr ? 0 : level->floor_height();
 }
 
+const std::int32_t Terrain::headroom = to_quanta(level::agent_height_m);
+
 Terrain::Terrain(const proto::WorldDefinition& definition, level::LevelSet levels)
     : bounds_(from_proto(definition.bounds())),
       flight_ceiling_(to_quanta(std::clamp(definition.flight_ceiling_m(), 0.0, max_altitude_m))),
@@ -90,7 +92,7 @@ bool Terrain::is_path_clear_of_boxes(const Pose& pose, Vector3 displacement) con
   // The first condition implies the second, and is much cheaper.
   bool is_clear = (displacement.z == 0 && bounds_.contains(pose.position + displacement)) ||
                   clip_to_bounds(pose, displacement) == displacement;
-  buildings_.visit_boxes(pose, displacement, [&](ObjectId /*id*/, const Box& box) {
+  visit_blocking_boxes(pose, displacement, [&](const Box& box) {
     is_clear = is_clear && clip_displacement(displacement, {&box, 1}) == displacement;
   });
   return is_clear;

@@ -32,12 +32,23 @@ class Terrain {
   [[nodiscard]] Vector3 clip_to_bounds(const Pose& pose, Vector3 displacement) const;
   // Shortens a climb that leads above the world's flight ceiling, or further above it.
   [[nodiscard]] Vector3 clip_climb(Vector3 position, Vector3 displacement) const;
+  // Calls visit(box) for the buildings that can block the path, relative to pose.position. On a
+  // level they also block a body whose feet are below them, unless its head is too.
+  template <typename Visitor>
+  void visit_blocking_boxes(const Pose& pose, Vector3 displacement, const Visitor& visit) const {
+    buildings_.visit_boxes(pose, displacement, [&](ObjectId /*id*/, Box box) {
+      if (levels_.contains(pose.instance)) box.min.z -= headroom;
+      visit(box);
+    });
+  }
   // Returns whether the straight path stays within the bounds, and hits no building.
   [[nodiscard]] bool is_path_clear_of_boxes(const Pose& pose, Vector3 displacement) const;
   // Also requires that it hits no wall of a level.
   [[nodiscard]] bool is_path_clear(const Pose& pose, Vector3 displacement) const;
 
  private:
+  static const std::int32_t headroom;
+
   Rectangle bounds_;
   std::int32_t flight_ceiling_;
   ObstacleGrid buildings_;

@@ -125,6 +125,12 @@ Path search_path(lua_State* state, Invocation& invocation, const Pose& start, in
       level->path_finder->find_path(start.position, destination, node_budget);
   charge_query(state, result.test_count, result.search_node_count);
   if (result.corners.size() > game::max_waypoint_count) result = {level::PathStatus::too_long};
+  // The path finder's own test of the way to the first corner has no buildings.
+  if (!result.corners.empty() &&
+      !terrain.is_path_clear_of_boxes(
+          start, terrain.clamp_position(start.instance, result.corners.front()) - start.position)) {
+    result = {level::PathStatus::start_not_walkable};
+  }
   for (Vector3& corner : result.corners) corner = terrain.clamp_position(start.instance, corner);
   return {std::move(result.corners), get_failure_name(result.status)};
 }

@@ -439,6 +439,7 @@ std::optional<MovementSystem::Motion> MovementSystem::steer_on_level(const game:
   command.has_second_begun = has_second_begun_;
   if (command.type == velocity) {
     if (!limit.can_fly) command.vector.z = 0;
+    command.vector = clip_to_area(command.vector);
     command.vector = game::limit_length(
         command.vector,
         game::get_step_length(limit.max_speed_mm_per_s, context_.definition.tick_hz()));
@@ -448,7 +449,10 @@ std::optional<MovementSystem::Motion> MovementSystem::steer_on_level(const game:
                                            command.limits.get_max_allowance());
   if (!load_doors(reach == Vector3{} ? Vector3{0, 0, -1} : reach)) return std::nullopt;
   command.max_test_count = geometry_budget_.get_max_test_count(root.id);
-  const game::BodyStep step = game::step_level_body(writer_.get_obstacles(), root, command);
+  game::BodyStep step = game::step_level_body(writer_.get_obstacles(), root, command);
+  if (clip_to_area(step.displacement) != step.displacement) {
+    step = {.body = game::get_packed_body(root.motion_state), .test_count = step.test_count};
+  }
   motion.displacement = step.displacement;
   motion.body_step = step;
   const bool is_complete = geometry_budget_.record_step(root.id, step.test_count);
@@ -470,7 +474,9 @@ MovementSystem::Motion MovementSystem::steer_by_route(ObjectId npc_id) {
     // The leg is clear only for the NPC itself, so a group plans every step.
     motion.displacement = clip_motion(leg.velocity, /*is_blocked_by_doors=*/false);
     if (motion.displacement != leg.velocity) {
+      if (!context_.terrain.is_path_clear(npc.pose, motion.displacement)) motion.displacement = {};
       game::advance_route(*state.mutable_route());
+      state.mutable_route()->clear_is_navmesh_path();  // The next leg is not that of the path.
       leg.has_route_changed = true;
     }
   }
@@ -482,6 +488,14 @@ MovementSystem::Motion MovementSystem::steer_by_route(ObjectId npc_id) {
   return motion;
 }
 
+Vector3 MovementSystem::clip_to_area(Vector3 displacement) const {
+  if (members_.size() == 1) return displacement;  // step_level_body clips the steering root.
+  Vector3 allowed = displacement;
+  for (const ObjectId id : members_)
+    allowed = context_.terrain.clip_to_bounds(store_.get(id).pose, allowed);
+  return {allowed.x, allowed.y, displacement.z};
+}
+
 // Returns the displacement that every member can make.
 Vector3 MovementSystem::clip_motion(Vector3 displacement, bool is_blocked_by_doors) {
   if (displacement == Vector3{}) return {};
@@ -490,7 +504,8 @@ Vector3 MovementSystem::clip_motion(Vector3 displacement, bool is_blocked_by_doo
   for (const ObjectId id : members_) {
     const Pose& pose = store_.get(id).pose;
     displacement = context_.terrain.clip_to_bounds(pose, displacement);
-    context_.terrain.get_buildings().visit_boxes(pose, displacement, add_box);
+    context_.terrain.visit_blocking_boxes(pose, displacement,
+                                          [&](const game::Box& box) { boxes_.push_back(box); });
     if (is_blocked_by_doors) writer_.get_obstacles().visit_doors(pose, displacement, add_box);
   }
   return game::clip_displacement(displacement, boxes_);

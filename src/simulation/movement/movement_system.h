@@ -115,6 +115,8 @@ class MovementSystem {
     return context_.terrain.find_level(root.pose.instance) != nullptr;
   }
   [[nodiscard]] Motion steer_by_route(ObjectId npc_id);
+  // Shortens the horizontal components that would take a member out of the city's bounds.
+  [[nodiscard]] Vector3 clip_to_area(Vector3 displacement) const;
   [[nodiscard]] Vector3 clip_motion(Vector3 displacement, bool is_blocked_by_doors);
   void move_member(Object& member, const Motion& motion, std::uint64_t move_sequence_increase = 0,
                    const std::optional<Posture>& posture = {});
