@@ -132,7 +132,7 @@ void CollisionMesh::build_node(Node node) {
 void CollisionMesh::visit_triangles(const Bounds& box,
                                     const std::function<void(const Triangle&)>& visit) const {
   search_triangles(
-      /*limit=*/1, [&](const Bounds& other) { return box.overlaps(other) ? 0 : 1; }, visit);
+      /*limit=*/1, [&](const Bounds& other) { return box.overlaps(other) ? 0.0 : 1.0; }, visit);
 }
 
 std::optional<RayHit> CollisionMesh::cast_ray(Vector3 start, Vector3 end,

@@ -1,6 +1,8 @@
 // A level that every definition so far has had, so that no node can have used another one.
 #pragma once
 
+#include <memory>
+
 #include "level/collision_mesh.h"
 
 namespace nimbara::bench {
