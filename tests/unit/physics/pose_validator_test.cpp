@@ -142,5 +142,39 @@ TEST_F(PoseValidatorTest, NoSequenceOfReportsLeavesAClosedRoom) {
   EXPECT_GT(adopted_count, 5'000);
 }
 
+// The roof meets the floor at both ends, and a wall of stacked blocks with a slit divides the room.
+TEST_F(PoseValidatorTest, NoMixOfMovesAndReportsLeavesARoomUnderASlopingRoof) {
+  for (std::uint32_t seed = 1; seed <= 20; ++seed) {
+    random_.seed(seed);
+    const double slope = draw_number(0.1, 0.8);
+    const double half_width_m = 4 / slope;
+    triangles_.clear();
+    add_profile({{-50, 10}, {50, 10}});
+    add_profile({{-half_width_m, 10}, {0, 14}, {half_width_m, 10}});
+    for (const double z_m : {10, 11, 12, 13}) {
+      add_box(make_position(-50, 1, z_m), make_position(-0.02, 1.5, z_m + 1));
+      add_box(make_position(0.02, 1, z_m), make_position(50, 1.5, z_m + 1));
+    }
+    add_box(make_position(-50, -2, 10), make_position(50, -1, 14));
+    restart_at(make_position(0, 0, 10));
+    const double side = seed % 2 == 0 ? 1 : -1;
+    double max_distance_m = 0;
+    for (int step = 0; step < 1'500; ++step) {
+      const Vector3 offset =
+          make_position(side * draw_number(-0.05, 0.15), draw_number(-0.1, 0.1), 0);
+      if (step / 25 % 2 == 0) {
+        report_position(state_.position + offset + make_position(0, 0, draw_number(-0.5, 0.9)));
+      } else {
+        restart_at(step_body(get_geometry(), {state_.position}, {offset}, step_duration).position);
+      }
+      const double distance_m = std::abs(to_meters(state_.position.x));
+      max_distance_m = std::max(max_distance_m, distance_m);
+      ASSERT_LT(to_meters(state_.position.z) + 1, 14 - slope * distance_m) << "seed " << seed;
+      ASSERT_LT(std::abs(to_meters(state_.position.y)), 1) << "seed " << seed;
+    }
+    EXPECT_GT(max_distance_m, 2.2 / slope) << "seed " << seed << " never got under the low roof";
+  }
+}
+
 }  // namespace
 }  // namespace nimbara::physics
