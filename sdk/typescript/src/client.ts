@@ -213,8 +213,8 @@ export class Client extends Emitter<ClientEvents> {
   }
 
   /**
-   * Downloads one of `world.levels`. It retries for about 45 s if gateways are busy or fail, but
-   * not once the world has replaced that level.
+   * Downloads one of `world.levels`. It makes 30 attempts, 1 to 2 s apart, if gateways are busy,
+   * fail or stay silent for 10 s, but none once the world has replaced that level.
    */
   downloadLevel(level: Level, signal?: AbortSignal): Promise<ArrayBuffer> {
     return fetchLevel(() => {

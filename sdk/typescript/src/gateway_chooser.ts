@@ -25,6 +25,7 @@ export class GatewayChooser {
   readonly #configuredAddresses: string[];
   #advisedAddresses: string[] = [];
   #nextIndex: number; // In the configured addresses followed by the advised ones.
+  #advisedDialCount = 0; // The consecutive dials without a connection for which advice was available.
   readonly #avoidanceEndTimes = new Map<string, number>();
 
   /** Throws RangeError for an empty list or a malformed address. */
@@ -111,8 +112,14 @@ export class GatewayChooser {
    * spread over the rest. Avoided gateways get their turn too, because all others may be gone.
    */
   chooseAddress(active: string, isRetry: boolean): string {
+    if (!isRetry) this.#advisedDialCount = 0;
     const advisedAddress = this.findAdvisedGateway(active);
-    if (advisedAddress) return advisedAddress;
+    if (advisedAddress && active !== "") return advisedAddress;
+    if (advisedAddress) {
+      // A pass over silent gateways outlasts their avoidance, so the configured ones follow each pass.
+      const position = this.#advisedDialCount++ % (this.#advisedAddresses.length + this.#configuredAddresses.length);
+      return this.#configuredAddresses[position - this.#advisedAddresses.length] ?? advisedAddress;
+    }
     const addresses = this.#collectAddresses();
     const activeIndex = addresses.indexOf(active);
     let index = this.#nextIndex % addresses.length;

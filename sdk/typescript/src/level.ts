@@ -4,6 +4,7 @@ import type * as proto from "./protocol.js";
 
 const MAX_ATTEMPT_COUNT = 30;
 const RETRY_DELAY_MS = 1000;
+const SILENCE_TIMEOUT_MS = 10_000;
 
 /** A `.glb` file in glTF's axes: the city's x, y and z are its x, -z and y. */
 export interface Level {
@@ -28,14 +29,40 @@ export function formatLevelUrl(gatewayAddress: string, level: Level): string {
   return url.href;
 }
 
+// A large level takes any time on a slow link, so only silence ends an attempt.
+async function fetchBytes(url: string, signal?: AbortSignal): Promise<ArrayBuffer> {
+  signal?.throwIfAborted();
+  const controller = new AbortController();
+  const forwardAbort = () => controller.abort(signal?.reason);
+  signal?.addEventListener("abort", forwardAbort);
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  const restartTimer = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => controller.abort(new Error(`${url} was silent for ${SILENCE_TIMEOUT_MS} ms`)), SILENCE_TIMEOUT_MS);
+  };
+  try {
+    restartTimer();
+    const response = await fetch(url, { signal: controller.signal });
+    if (!response.ok) throw new Error(`${url} has the status ${response.status}`);
+    const monitor = new TransformStream<Uint8Array, Uint8Array>({
+      transform(chunk, stream) {
+        restartTimer();
+        stream.enqueue(chunk);
+      },
+    });
+    return await new Response(response.body?.pipeThrough(monitor)).arrayBuffer();
+  } finally {
+    clearTimeout(timer);
+    signal?.removeEventListener("abort", forwardAbort);
+  }
+}
+
 /** Calls `getUrl` for each attempt, because the client may have switched to another gateway. */
 export async function fetchLevel(getUrl: () => string, signal?: AbortSignal): Promise<ArrayBuffer> {
   for (let attemptCount = 1; ; attemptCount++) {
     const url = getUrl();
     try {
-      const response = await fetch(url, { signal });
-      if (response.ok) return await response.arrayBuffer();
-      throw new Error(`${url} has the status ${response.status}`);
+      return await fetchBytes(url, signal);
     } catch (error) {
       if (signal?.aborted || attemptCount === MAX_ATTEMPT_COUNT) throw error;
     }

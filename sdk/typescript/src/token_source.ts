@@ -45,6 +45,7 @@ export class TokenSource {
       if (typeof token !== "string") throw new TypeError(`expected a string, received ${typeof token}`);
       this.token = token;
     } catch (error) {
+      this.#isRenewed = false; // The token is still the rejected one.
       failure = `getToken failed: ${String(error)}`;
     }
     this.isPending = false;

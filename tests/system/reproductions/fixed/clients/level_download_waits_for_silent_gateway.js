@@ -1,6 +1,5 @@
 // The active gateway goes silent, as when its machine vanishes, just before a player downloads the level. The session switches to
 // the standby, but downloadLevel waits for the former gateway instead of retrying. --control kills the gateway, which resets the link.
-// Takes about 70 s.
 import { COMMON_SCRIPT, Cluster, IS_CONTROL, callAction, expectEqual, sleep, waitUntil } from "../../harness/index.js";
 
 const positions = Buffer.from(Float32Array.of(-50, 0, -50, -50, 0, 50, 50, 0, 50).buffer);
