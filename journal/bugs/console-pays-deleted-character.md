@@ -10,6 +10,7 @@
   service's script action.
 - **Test.** `fixed/users/account_name_selects_deleted_character.js`,
   `fixed/users/restarted_console_pays_deleted_character.js`, `fixed/users/outdated_copy_pays_deleted_character.js`,
-  `fixed/users/invoke_ignores_character_number.js`. `StaffTest.DeletedCharacterGetsNeitherMintedNorReturnedGoods`.
+  `fixed/users/invoke_ignores_character_number.js`,
+  `fixed/users/order_pays_deleted_character_by_number.js`. `StaffTest.DeletedCharacterGetsNeitherMintedNorReturnedGoods`.
 - **Cost.** In a world with several characters per user, a console that is cut off from every shard refuses commands
   that name no character number.
