@@ -1,5 +1,6 @@
 // Races logins, creations, deletions, bans and erasures under faults against a sequential model.
 #include "authority/state/account_lookup.h"
+#include "game/transaction/objects.h"
 #include "tests/simulator/fault_injector.h"
 #include "tests/simulator/user_model.h"
 #include "tests/support/environment_variables.h"
@@ -79,10 +80,24 @@ class RacingUsers {
   std::vector<const UserClient*> logins_;
 };
 
-bool are_users_settled(UserCity& city) {
-  return city.find_leader() != nullptr &&
-         city.get_leader_state({}).get_metadata().users.list_unsettled_users().empty() &&
-         city.get_leader_state({}).get_store().get_messages().empty();
+std::string describe_unsettled_users(UserCity& city) {
+  if (city.find_leader() == nullptr) return "shard 0 has no leader";
+  const Authority& directory = city.get_leader_state({});
+  const UserTable& users = directory.get_metadata().users;
+  std::string description;
+  for (const ObjectId user : users.list_unsettled_users()) {
+    const proto::UserRow row = users.find_row(user).value_or(proto::UserRow());
+    description += fmt::format("row: {}\n", row.ShortDebugString());
+    for (const auto& character : row.characters()) {
+      description += fmt::format(
+          "character: {}\n",
+          game::get_controller_state(*city.find_character(ObjectId{character.id()}).data)
+              .ShortDebugString());
+    }
+  }
+  for (const auto& [id, message] : directory.get_store().get_messages())
+    description += fmt::format("message: {}\n", message->ShortDebugString());
+  return description;
 }
 
 class UserRaceTest : public testing::TestWithParam<std::size_t> {};
@@ -111,7 +126,9 @@ TEST_P(UserRaceTest, AgreesWithTheSequentialModel) {
     SCOPED_TRACE(fmt::format("seed {}\n{}", seed, faults.get_description()));
     city.cluster.run_for(10s);
     users.end_logins();
-    city.wait_until("settled users", [&] { return are_users_settled(city); });
+    for (int second = 0; second < 30 && !describe_unsettled_users(city).empty(); ++second)
+      city.cluster.run_for(1s);
+    ASSERT_EQ(describe_unsettled_users(city), "");
 
     EXPECT_THAT(city.drain_and_check(), IsEmpty());
     EXPECT_THAT(faults.get_violations(), IsEmpty());

@@ -254,17 +254,13 @@ std::optional<proto::ChangeUser> UserDirectory::apply_reports(proto::UserRow row
   return make_row_change(row);
 }
 
-// A character without a slot logs in only after a further AccountReply, which has the row.
 std::optional<proto::ChangeUser> UserDirectory::finish_next_command(const proto::UserRow& row,
                                                                     const Job& job) const {
   for (const MessageId id : job.commands) {
     const Command command = read_command(id);
     const Staff& staff = command.staff;
     const auto is_awaited = [&](const Character& character) {
-      return character.saved_version() < staff.row_version() &&
-             (staff.command().has_undelete()
-                  ? character.id() == staff.target()
-                  : character.may_lack_slot() || has_slot(ObjectId{character.id()}));
+      return delays_outcome(row, character, staff, has_slot(ObjectId{character.id()}));
     };
     if (!staff.has_result() || std::ranges::any_of(row.characters(), is_awaited)) continue;
     // The root whose script has sent a command may be deleted by now.

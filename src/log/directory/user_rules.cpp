@@ -183,6 +183,15 @@ void apply_report(proto::UserRow& row, const Report& report, bool has_slot) {
                                                                        : "the deletion is refused");
 }
 
+// A character without a slot logs in only after a further AccountReply, which has the row. After an
+// erasure, the account's row may be that of a new user, with a lower version.
+bool delays_outcome(const proto::UserRow& row, const Character& character,
+                    const proto::MessagePayload::Staff& staff, bool has_slot) {
+  return character.saved_version() < std::min(staff.row_version(), row.version()) &&
+         (staff.command().has_undelete() ? character.id() == staff.target()
+                                         : character.may_lack_slot() || has_slot);
+}
+
 proto::ChangeUser make_row_change(const proto::UserRow& row) {
   proto::ChangeUser change;
   change.set_user(row.id());

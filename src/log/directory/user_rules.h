@@ -36,6 +36,11 @@ void start_deletion(proto::UserRow& row, ObjectId character, std::uint64_t nonce
 // `has_slot` means that shard 0 has saved a PlayerSlot for the character.
 void apply_report(proto::UserRow& row, const proto::CharacterReport::Entry& report, bool has_slot);
 
+// Returns whether `character` has yet to save the applied command `staff` before its outcome.
+[[nodiscard]] bool delays_outcome(const proto::UserRow& row,
+                                  const proto::UserRow::Character& character,
+                                  const proto::MessagePayload::Staff& staff, bool has_slot);
+
 // The compare-and-set that saves a changed copy of a row.
 [[nodiscard]] proto::ChangeUser make_row_change(const proto::UserRow& row);
 

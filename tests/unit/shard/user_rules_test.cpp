@@ -89,6 +89,17 @@ TEST_F(UserRulesTest, MigratedUserWithSeveralCharactersIsAPlayer) {
   EXPECT_EQ(apply_command("ban { expiry_wall_time_us: 99 }"), proto::RESULT_WRONG_KIND);
 }
 
+TEST_F(UserRulesTest, BanAwaitsOnlyTheOnlineCharactersOfItsOwnUser) {
+  const proto::UserRow new_user = row_;
+  ASSERT_EQ(apply_command("ban { expiry_wall_time_us: 99 }"), proto::RESULT_OK);
+  auto ban = parse_text<proto::MessagePayload::Staff>("command { ban {} } target: 1");
+  ban.set_row_version(row_.version());
+
+  EXPECT_TRUE(delays_outcome(row_, row_.characters(0), ban, /*has_slot=*/true));
+  EXPECT_FALSE(delays_outcome(row_, row_.characters(0), ban, /*has_slot=*/false));
+  EXPECT_FALSE(delays_outcome(new_user, new_user.characters(0), ban, /*has_slot=*/true));
+}
+
 TEST_F(UserRulesTest, CopyFromALostRecordConfirmsNoLaterCommand) {
   ASSERT_EQ(apply_command("ban { expiry_wall_time_us: 99 }"), proto::RESULT_OK);
 
