@@ -52,6 +52,7 @@ data_import::ImportTotals import_files(const ImportArguments& arguments) {
   ProgressBar progress;
   data_import::ImportOptions options = arguments.options;
   options.handle_progress = std::bind_front(&ProgressBar::show_progress, &progress);
+  options.was_request_repeated = [&] { return client.was_request_repeated(); };
   return import_rows(read_files(arguments, definition, progress), definition, options,
                      send_request);
 }
@@ -59,9 +60,9 @@ data_import::ImportTotals import_files(const ImportArguments& arguments) {
 void run_import(const ImportArguments& arguments) {
   const data_import::ImportTotals totals = import_files(arguments);
   std::cout << fmt::format(
-      "{} characters: {}; other objects: {}; item stacks: {}; cash: {}.\n",
+      "{} {}.\n",
       arguments.options.is_dry_run ? "The files are valid. An import would create" : "Created",
-      totals.character_count, totals.other_root_count, totals.stack_count, totals.balance);
+      data_import::format_totals(totals));
   if (totals.skipped_row_count > 0) {
     std::cout << fmt::format(
         "Rows that an earlier import has created, and whose objects stay as they are: {}.\n",

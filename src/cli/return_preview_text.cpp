@@ -86,10 +86,13 @@ class PreviewText {
         add_line("    Paid in {}", format_entry(payment));
     }
     const char* parameter = source.contains("item") ? "quantity" : "amount";
-    add_line("  Confirm with: --as-of-sequence {} --from id:{}{} --{} {}",
-             preview.at("as_of_sequence").dump(), source.at("from").value("id", ""),
+    add_line("  Confirm with: --as-of-sequence {}{} --from id:{}{} --{} {}",
+             preview.at("as_of_sequence").dump(),
+             source.contains("digest") ? " --digest " + source.value("digest", "") : "",
+             source.at("from").value("id", ""),
              source.contains("item") ? " --item id:" + source["item"].value("id", "") : "",
-             parameter, source.at("traced_count") == 0 ? "COUNT" : source["traced_count"].dump());
+             parameter,
+             source.at("suggested_count") == 0 ? "COUNT" : source["suggested_count"].dump());
   }
 
   std::string text_;

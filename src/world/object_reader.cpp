@@ -167,7 +167,8 @@ Placement ObjectReader::read_root(Section& section, const proto::TypeDefinition&
   read_state(section, type, root);
   read_unique_key(section, *root.mutable_data());
   if (!game::is_npc(kind) && kind != proto::KIND_DOOR) {
-    read_items(section, ObjectId{1}, /*depth=*/1, placement);
+    std::size_t byte_count = 0;
+    read_items(section, ObjectId{1}, /*depth=*/1, placement, byte_count);
   }
   if (get_byte_count(placement) > max_placement_byte_count) {
     section.report("", fmt::format("the placement exceeds {} bytes", max_placement_byte_count));
@@ -284,11 +285,12 @@ void ObjectReader::read_unique_key(Section& section, proto::ObjectData& data) {
 }
 
 void ObjectReader::read_items(Section& section, ObjectId holder, std::size_t depth,
-                              Placement& placement) {
+                              Placement& placement, std::size_t& byte_count) {
   std::size_t held_count = 0;
   section.visit_array("items", [&](Section& entry) {
-    if (held_count > max_held_object_count) return entry.accept_unknown_keys();
-    held_count += read_item(entry, holder, depth, placement);
+    if (held_count > max_held_object_count || byte_count > max_placement_byte_count)
+      return entry.accept_unknown_keys();
+    held_count += read_stacks(entry, holder, depth, placement, byte_count);
   });
   if (held_count > max_held_object_count) {
     section.report("items",
@@ -298,6 +300,15 @@ void ObjectReader::read_items(Section& section, ObjectId holder, std::size_t dep
 
 std::size_t ObjectReader::read_item(Section& section, ObjectId holder, std::size_t depth,
                                     Placement& placement) {
+  std::size_t byte_count = 0;
+  const std::size_t stack_count = read_stacks(section, holder, depth, placement, byte_count);
+  if (byte_count > max_placement_byte_count)
+    section.report("", fmt::format("the item exceeds {} bytes", max_placement_byte_count));
+  return stack_count;
+}
+
+std::size_t ObjectReader::read_stacks(Section& section, ObjectId holder, std::size_t depth,
+                                      Placement& placement, std::size_t& byte_count) {
   const proto::TypeDefinition* type = find_type(section);
   if (type == nullptr) return 0;
   if (type->kind() != proto::KIND_ITEM || depth > max_holder_depth) {
@@ -319,12 +330,14 @@ std::size_t ObjectReader::read_item(Section& section, ObjectId holder, std::size
   std::int64_t quantity =
       section.read_integer("quantity", {1, stack_size * stack_limit}).value_or(1);
   std::size_t stack_count = 0;
-  for (; quantity > 0; quantity -= stack_size, ++stack_count) {
+  for (; quantity > 0 && byte_count <= max_placement_byte_count;
+       quantity -= stack_size, ++stack_count) {
     item.set_id(placement.objects.size() + 1);
     item.mutable_data()->set_quantity(std::min(quantity, stack_size));
     placement.objects.push_back(item);
+    byte_count += item.ByteSizeLong();
   }
-  read_items(section, id, depth + 1, placement);
+  read_items(section, id, depth + 1, placement, byte_count);
   return stack_count;
 }
 

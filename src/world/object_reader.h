@@ -38,7 +38,11 @@ class ObjectReader {
   void read_route(Section& section, const proto::Object& npc, proto::Route& route) const;
   void read_state(Section& section, const proto::TypeDefinition& type, proto::Object& object);
   void read_unique_key(Section& section, proto::ObjectData& data);
-  void read_items(Section& section, ObjectId holder, std::size_t depth, Placement& placement);
+  // Both add the size of their objects to `byte_count`, and add no more once it exceeds the limit.
+  void read_items(Section& section, ObjectId holder, std::size_t depth, Placement& placement,
+                  std::size_t& byte_count);
+  std::size_t read_stacks(Section& section, ObjectId holder, std::size_t depth,
+                          Placement& placement, std::size_t& byte_count);
 
   const GeometryReader& geometry_;
   ReferenceReader read_reference_;

@@ -79,7 +79,7 @@ class SourceSelector {
     this.#source = source;
     this.#countTitle.textContent = source.item ? "Units *" : "Cash *";
     this.#countInput.max = source.quantity ?? source.amount;
-    this.#countInput.value = source.traced_count || "";
+    this.#countInput.value = source.suggested_count || "";
     setChildren(this.#contentsRow, source.has_contents && createElement("label.inline", this.#contentsInput, "With the listed contents"));
   }
 }
@@ -94,7 +94,7 @@ async function openTransferDialog(recipient, transfer) {
     if (operation.preview) selector.showPreview(operation.preview);
     return operation;
   }
-  const fixed = { ...recipient, transfer, from: null, item: null, quantity: null, amount: null, as_of_sequence: null, with_contents: null };
+  const fixed = { ...recipient, transfer, from: null, item: null, quantity: null, amount: null, as_of_sequence: null, digest: null, with_contents: null };
   openOperationDialog("return", `Return to ${getObjectName(recipient)}`, fixed, {}, { description: selector.element, post: postReturn });
 }
 
@@ -108,7 +108,8 @@ function openNamedGoodsDialog(title, fixed) {
   let shown = {};
   async function postReturn(endpoint, values, key) {
     const isShown = shown.preview && shown.item === values.item && shown.from === values.from;
-    const confirmation = isShown && { as_of_sequence: shown.preview.as_of_sequence, from: `id:${shown.preview.sources[0].from.id}` };
+    const source = shown.preview?.sources[0];
+    const confirmation = isShown && { as_of_sequence: shown.preview.as_of_sequence, digest: source.digest, from: `id:${source.from.id}` };
     const operation = await postOperation(endpoint, { ...values, ...confirmation }, key);
     const { preview } = operation;
     if (!preview) return operation;
@@ -117,7 +118,7 @@ function openNamedGoodsDialog(title, fixed) {
       createElement("p", "Check these totals, and confirm again to take the goods.")));
     return operation;
   }
-  openOperationDialog("return", title, { transfer: null, as_of_sequence: null, with_contents: null, ...fixed }, {}, { description, post: postReturn });
+  openOperationDialog("return", title, { transfer: null, as_of_sequence: null, digest: null, with_contents: null, ...fixed }, {}, { description, post: postReturn });
 }
 
 /** @type {(entry: Transfer, objectId?: string) => HTMLElement[]} */

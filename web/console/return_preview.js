@@ -13,7 +13,9 @@ import { describeStashTotals, describeTransfer, formatGoods } from "./transfers.
  * @property {number} [amount]
  * @property {boolean} [has_contents]
  * @property {string} description
+ * @property {string} [digest]
  * @property {number} traced_count
+ * @property {number} suggested_count
  * @property {string[]} missing_goods
  * @property {{ entry: Transfer, payments: Transfer[] }[]} arrivals
  * @property {import("./transfers.js").StashTotal[]} stash_totals

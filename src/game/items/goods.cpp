@@ -105,6 +105,10 @@ bool remove_hidden_fields(const Content& content, proto::OfferedItem& item) {
 std::uint64_t digest_goods(const ObjectStore& store, std::span<const Goods> goods) {
   std::string bytes;
   for (const auto& [item, quantity] : goods) append_units(store, store.get(item), quantity, bytes);
+  return digest_bytes(bytes);
+}
+
+std::uint64_t digest_bytes(std::string_view bytes) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
   SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), hash.data());
   return std::accumulate(

@@ -22,6 +22,8 @@ bool remove_hidden_fields(const Content& content, proto::OfferedItem& item);
 bool remove_hidden_fields(const proto::TypeDefinition* type, proto::PublicState& state);
 // Changes with any state of the goods or their contents, so no client may see it.
 [[nodiscard]] std::uint64_t digest_goods(const ObjectStore& store, std::span<const Goods> goods);
+// Returns the first 64 bits of the SHA-256 hash.
+[[nodiscard]] std::uint64_t digest_bytes(std::string_view bytes);
 
 // Throws Refusal unless `item` has the price and the public fields in `expected`.
 void require_terms(const Transaction& transaction, const Object& item,

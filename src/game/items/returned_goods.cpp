@@ -1,9 +1,11 @@
 #include "game/items/returned_goods.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/limits.h"
 #include "core/planted_bugs.h"
+#include "game/items/goods.h"
 #include "game/items/stacks.h"
 
 namespace nimbara::game {
@@ -74,6 +76,19 @@ void require_listed_goods(const ObjectStore& store, ObjectId bag, const Restore:
   }
 }
 
+Restore::Contents list_present_goods(const ObjectStore& store, ObjectId bag) {
+  std::vector<ObjectId> ids = store.collect_contents(bag);
+  ids.push_back(bag);
+  std::ranges::sort(ids);
+  Restore::Contents list;
+  for (std::uint64_t previous_id = 0; const ObjectId id : ids) {
+    list.add_id_deltas(to_number(id) - std::exchange(previous_id, to_number(id)));
+    list.add_quantities(get_unit_count(store.get(id)));
+    list.add_balances(store.get(id).data->balance());
+  }
+  return list;
+}
+
 void remove_unlisted_goods(Transaction& transaction, ObjectId bag, const Restore::Contents& list) {
   const ObjectStore& store = transaction.get_store();
   const HashMap<ObjectId, int> list_indexes = index_contents(list);
@@ -106,6 +121,10 @@ void remove_unlisted_goods(Transaction& transaction, ObjectId bag, const Restore
 }
 
 }  // namespace
+
+std::uint64_t digest_returned_goods(const Restore::Contents& list) {
+  return digest_bytes(list.SerializeAsString());
+}
 
 void validate_contents(const Restore::Contents& contents) {
   require(contents.quantities_size() == contents.id_deltas_size() &&
@@ -140,6 +159,9 @@ ObjectId isolate_returned_goods(Transaction& transaction, const Restore& restore
   require_units(transaction, id, quantity, item->holder);
   const bool is_split = quantity < get_unit_count(*item);
   require_listed_goods(store, id, restore.contents(), is_split);
+  require(!restore.has_contents_digest() ||
+              restore.contents_digest() == digest_returned_goods(list_present_goods(store, id)),
+          proto::RESULT_ITEM_NOT_HELD);
   if (is_split) {
     return split_stack(transaction, id, quantity, find_temporary_holder(store, id));
   }

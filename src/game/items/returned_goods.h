@@ -7,6 +7,10 @@
 
 namespace nimbara::game {
 
+// Returns a hash of the list, whose ids must ascend.
+[[nodiscard]] std::uint64_t digest_returned_goods(
+    const proto::StaffCommand::Restore::Contents& list);
+
 void validate_contents(const proto::StaffCommand::Restore::Contents& contents);
 
 // Moves the listed cash of the actor's items to the actor, for a return without an item.

@@ -5,6 +5,7 @@
 #include "operations/console/api_error.h"
 #include "operations/console/endpoint.h"
 #include "operations/console/gateway_probe.h"
+#include "operations/console/operation_gaps.h"
 #include "operations/console/return_requests.h"
 #include "operations/console/user_characters.h"
 #include "operations/history/database/time_text.h"
@@ -29,6 +30,10 @@ std::int64_t submit_action(Backend& backend, const ApiRequest& request,
   }
   Operation operation = request.make_operation();
   set_action(operation);
+  if (!backend.operations.has_action()) {
+    backend.city.require_current_shard({});
+    detect_former_databases(backend);
+  }
   if (const std::size_t size = operation.action.ByteSizeLong();
       size > game::max_action_byte_count) {
     throw std::invalid_argument(
@@ -332,6 +337,7 @@ std::vector<Endpoint> list_action_endpoints() {
        {account, character, transfer, item, quantity, amount, from,
         make_integer("as_of_sequence", "Confirms the preview that has this value", 0, max_sequence)
             .make_optional(),
+        make_text("digest", "With as_of_sequence: that of the preview's item", 16).make_optional(),
         Parameter{"with_contents", Parameter::Type::boolean,
                   "With transfer: false leaves the item's contents with its holder"}
             .make_optional(),

@@ -8,6 +8,7 @@
 #include "operations/console/endpoint.h"
 #include "operations/console/gateway_probe.h"
 #include "operations/console/leader_problems.h"
+#include "operations/console/operation_gaps.h"
 #include "operations/history/database/time_text.h"
 #include "operations/history/follower/city_state.h"
 #include "protocol/codec/replica_state.h"
@@ -142,19 +143,6 @@ json list_failed_nodes(const Backend& backend) {
     }
   }
   return nodes;
-}
-
-// The sender finds a gap only at its next action.
-std::vector<OperationGap> list_operation_gaps(const Backend& backend) {
-  const ObjectId actor = backend.city.find_account(backend.operations.get_service_account());
-  if (actor != ObjectId{}) {
-    std::uint64_t last_sequence = 0;
-    backend.history.read_present_state([&](const history::CityState& state) {
-      last_sequence = state.get_last_action_sequence(actor);
-    });
-    backend.operations.detect_gap(actor, last_sequence);
-  }
-  return backend.operations.list_open_gaps();
 }
 
 HttpResponse report_status(Backend& backend, const ApiRequest& /*request*/) {

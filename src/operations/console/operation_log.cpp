@@ -28,7 +28,8 @@ void to_json(nlohmann::json& json, const Operation& operation) {
 
 std::string describe_gap(const OperationGap& gap) {
   return fmt::format(
-      "console.sqlite is an older copy, and lacks the idempotency keys of applied actions (count: "
+      "console.sqlite is new or an older copy, and lacks the idempotency keys of applied actions "
+      "(count: "
       "{}); "
       "new keys are refused until an administrator runs `nimbara staff acknowledge {}`",
       gap.action_count, gap.id);
@@ -145,6 +146,12 @@ std::vector<Operation> OperationLog::list_operations(std::int64_t before_id, std
     return select_operations("id < ? ORDER BY id DESC LIMIT ?", before_id, limit);
   return select_operations("command = ? AND id < ? ORDER BY id DESC LIMIT ?", command, before_id,
                            limit);
+}
+
+bool OperationLog::has_action() {
+  const std::lock_guard lock(mutex_);
+  return !select_operations("actor != 0 AND result IS NOT 'ROLLED_BACK' ORDER BY id DESC LIMIT 1")
+              .empty();
 }
 
 // The gap's row has `last_sequence`, so that it is recorded once.

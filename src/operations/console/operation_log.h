@@ -43,8 +43,8 @@ struct Operation {
 
 void to_json(nlohmann::json& json, const Operation& operation);
 
-// Actions that the service character has applied and the database lacks, because it is an older
-// copy. Their idempotency keys are lost.
+// Actions that a service character has applied and the database lacks, because it is new or an
+// older copy. Their idempotency keys are lost.
 struct OperationGap {
   std::int64_t id = 0;  // The id of the operation that records the gap.
   std::uint64_t action_count = 0;
@@ -80,6 +80,8 @@ class OperationLog {
   [[nodiscard]] std::vector<Operation> list_operations(std::int64_t before_id, std::size_t limit,
                                                        const std::string& command);
 
+  // Returns whether an operation has sent an action, or has recorded a gap.
+  [[nodiscard]] bool has_action();
   // Records a gap if `actor` has used sequences up to `last_sequence` that no operation has.
   void detect_gap(ObjectId actor, std::uint64_t last_sequence);
   // Returns the gaps without a successful `acknowledge` operation, oldest first.

@@ -39,8 +39,9 @@ void require_no_warnings(const ReturnPreview& preview) {
 
 // Cash has no identity, so its holder's entries matter only if players share it.
 void require_unchanged_source(Database& database, const ReturnSource& source,
-                              const ReturnRequest& request) {
-  const ReturnPreview preview = preview_source(database, source, request.recipient);
+                              const ReturnRequest& request, bool is_history_stalled) {
+  const ReturnPreview preview =
+      preview_source(database, source, request.recipient, is_history_stalled);
   if (*request.as_of_sequence > preview.as_of_sequence) {
     refuse_return("as_of_sequence is {}, but the history ends at sequence {}",
                   *request.as_of_sequence, preview.as_of_sequence);
@@ -49,8 +50,19 @@ void require_unchanged_source(Database& database, const ReturnSource& source,
       source.root.id() == request.from->object.id()) {
     return;
   }
+  if (request.digest) {
+    if (source.item && *request.digest == digest_source(source)) return;
+    throw ReturnConflict(ReturnConflict::Cause::outdated,
+                         "the goods have changed since the preview");
+  }
   std::vector<ObjectId> objects;
   if (source.item) {
+    if (is_history_stalled ||
+        history::has_gap_between(database, *request.as_of_sequence, preview.as_of_sequence)) {
+      throw ReturnConflict(ReturnConflict::Cause::outdated,
+                           "the history is incomplete since the preview, so only its `digest` can "
+                           "show that the goods are unchanged");
+    }
     objects.push_back(ObjectId{source.item->id()});
     for (const proto::Object& item : source.contents) objects.push_back(ObjectId{item.id()});
   } else if (!preview.warnings.empty()) {
@@ -73,11 +85,12 @@ ReturnSource get_named_source(const ReturnRequest& request) {
 }
 
 // Returns the named units or cash, if a confirmed preview of them is still current.
-ReturnSource select_named_goods(Database& database, const ReturnRequest& request) {
+ReturnSource select_named_goods(Database& database, const ReturnRequest& request,
+                                bool is_history_stalled) {
   ReturnSource source = get_named_source(request);
   if (request.as_of_sequence) {
     if (!request.from) refuse_return("as_of_sequence needs `from`, the holder in the preview");
-    require_unchanged_source(database, source, request);
+    require_unchanged_source(database, source, request, is_history_stalled);
   }
   if (request.from && request.from->object.id() != source.get_holder().id()) {
     refuse_return("the return can take {}; `from` names another holder", describe_source(source));
@@ -93,17 +106,19 @@ ReturnSource select_named_goods(Database& database, const ReturnRequest& request
 ReturnPlan plan_named_return(const ReturnInputs& inputs, const ReturnRequest& request,
                              Restore& restore) {
   if (!request.has_contents) refuse_return("with_contents needs `transfer`");
+  const bool is_stalled = inputs.is_history_stalled();
   Database database = inputs.open_history();
-  ReturnPlan plan{select_named_goods(database, request)};
+  ReturnPlan plan{select_named_goods(database, request, is_stalled)};
   select_present_goods(plan.source);
   plan.detail = describe_source(plan.source);
   if (!request.as_of_sequence) {
-    require_no_warnings(preview_source(database, plan.source, request.recipient));
+    require_no_warnings(preview_source(database, plan.source, request.recipient, is_stalled));
   }
   if (!request.item || !request.amount) return plan;
   if (!request.from) refuse_return("an amount needs `from`");
-  if (!preview_source(database, {.root = plan.source.root}, request.recipient).warnings.empty()) {
-    refuse_return("other players share the cash of `from`; return the amount by itself");
+  if (!preview_source(database, {.root = plan.source.root}, request.recipient, is_stalled)
+           .warnings.empty()) {
+    refuse_return("other players may share the cash of `from`; return the amount by itself");
   }
   restore.set_amount(*request.amount);
   plan.detail = fmt::format("{} cash and {}", *request.amount, plan.detail);
@@ -155,6 +170,7 @@ void check_pending_returns(const std::vector<Operation>& pending, const std::str
 
 ReturnPlan plan_transfer_return(const ReturnInputs& inputs, const ReturnRequest& request,
                                 const std::vector<Operation>& pending, Restore& restore) {
+  const bool is_stalled = inputs.is_history_stalled();
   Database database = inputs.open_history();
   const Entry transfer = read_returnable_transfer(database, *request.transfer, request.recipient);
   restore.set_transfer_id(history::get_entry_id(transfer));
@@ -173,9 +189,11 @@ ReturnPlan plan_transfer_return(const ReturnInputs& inputs, const ReturnRequest&
       }
     }
   }
-  const ReturnSource selected = request.as_of_sequence ? select_named_goods(database, request)
-                                                       : select_untouched_goods(inputs, request);
-  const ReturnSource source = limit_source(selected, transfer, losses, request.has_contents);
+  const ReturnSource selected = request.as_of_sequence
+                                    ? select_named_goods(database, request, is_stalled)
+                                    : select_untouched_goods(inputs, request);
+  const ReturnSource source =
+      limit_source(database, selected, transfer, losses, request.has_contents);
   if (source.count < selected.count || (source.item ? request.amount : request.quantity)) {
     refuse_return("expected only `{}`, of at most {}", source.item ? "quantity" : "amount",
                   describe_source(source));
@@ -187,6 +205,7 @@ ReturnPlan plan_transfer_return(const ReturnInputs& inputs, const ReturnRequest&
 
 ReturnPreview preview_return(const ReturnInputs& inputs, const ReturnRequest& request) {
   if (request.transfer) return preview_transfer(inputs, *request.transfer, request.recipient);
+  const bool is_stalled = inputs.is_history_stalled();
   Database database = inputs.open_history();
   // The state that a preview shows must not precede its as_of_sequence.
   const auto read_again = [&](const std::optional<history::ObjectState>& state) {
@@ -198,11 +217,13 @@ ReturnPreview preview_return(const ReturnInputs& inputs, const ReturnRequest& re
   return preview_source(
       database,
       get_named_source({.from = read_again(request.from), .item = read_again(request.item)}),
-      request.recipient);
+      request.recipient, is_stalled);
 }
 
 void plan_return(const ReturnInputs& inputs, const ReturnRequest& request,
                  const std::vector<Operation>& pending, Operation& operation) {
+  if (request.digest && (request.transfer || !request.item || !request.as_of_sequence))
+    refuse_return("digest needs `item` and as_of_sequence, and excludes `transfer`");
   Restore& restore = *operation.action.mutable_staff()->mutable_restore();
   restore.set_recipient(to_number(request.recipient));
   const ReturnPlan plan = request.transfer ? plan_transfer_return(inputs, request, pending, restore)

@@ -19,6 +19,7 @@ struct ReturnRequest {
   std::optional<std::int64_t> quantity;
   std::optional<std::int64_t> amount;
   bool has_contents = true;
+  std::optional<std::string> digest;  // With as_of_sequence: that of the item in the preview.
 };
 
 // Staff must confirm a current preview.

@@ -50,13 +50,15 @@ std::vector<std::string> list_missing_goods(const Entry& transfer, const ReturnS
 }
 
 // Returns the traced stacks, and the receiver's cash and items of the lost types.
-std::vector<PreviewSource> list_sources(const ReturnInputs& inputs, const ReturnPreview& preview,
+std::vector<PreviewSource> list_sources(const ReturnInputs& inputs, Database& database,
+                                        const ReturnPreview& preview,
                                         std::map<ObjectId, std::int64_t> traced_counts,
                                         ObjectId player) {
   const Entry& transfer = *preview.transfer;
   std::vector<PreviewSource> sources;
   const auto add_source = [&](ReturnSource goods, std::int64_t traced_count) {
-    goods = limit_source(std::move(goods), transfer, preview.losses, /*has_contents=*/true);
+    goods =
+        limit_source(database, std::move(goods), transfer, preview.losses, /*has_contents=*/true);
     traced_count = std::min(traced_count, goods.count);
     if (goods.count > 0 && ObjectId{goods.root.id()} != player) {
       sources.push_back({std::move(goods), traced_count});
@@ -121,6 +123,35 @@ bool are_goods_untouched(Database& database, const ReturnPreview& preview) {
          !history::find_later_transfer(database, items, transfer.sequence);
 }
 
+// Returns what `player` may have had of the goods of a withdrawal from a stash, if other players
+// have stored such goods there too.
+std::optional<std::int64_t> find_net_deposit(const Entry& transfer, ObjectId player) {
+  std::int64_t net_count = 0;
+  bool is_shared = false;
+  for (const history::StashTotal& total : transfer.stash_totals) {
+    if (total.player.id != player) {
+      is_shared = is_shared || total.stored_count > 0;
+    } else {
+      net_count = total.stored_count - history::add_counts(total.taken_count, total.returned_count);
+    }
+  }
+  return is_shared ? std::optional(std::max<std::int64_t>(net_count, 0)) : std::nullopt;
+}
+
+// Without a record of the contents, those count that no later entry has put into the bag or
+// enlarged.
+void add_earlier_contents(Database& database, const Entry& transfer, ReturnSource& source) {
+  ReturnSource::MovedGoods& moved_goods = *source.moved_goods;
+  for (const proto::Object& content : source.contents) {
+    const ObjectId id{content.id()};
+    if (moved_goods.contains(ObjectId{content.holder()}) &&
+        !history::has_later_addition(database, id, transfer.sequence)) {
+      moved_goods[id] = get_item_goods(content);
+    }
+  }
+  source.has_inferred_contents = true;
+}
+
 void add_warnings(Database& database, ObjectId player, ReturnPreview& preview) {
   const Entry& transfer = *preview.transfer;
   const auto add_warning = [&](bool condition, const char* text) {
@@ -143,14 +174,21 @@ void add_warnings(Database& database, ObjectId player, ReturnPreview& preview) {
               "such goods have since reached the player, or gone back to the source");
   add_warning(std::ranges::any_of(preview.losses, &Loss::returned_count),
               "staff have returned goods of this transfer before");
-  add_warning(history::has_unrecorded_contents(transfer) &&
-                  std::ranges::any_of(preview.sources,
-                                      [&](const PreviewSource& source) {
-                                        return !source.goods.contents.empty() &&
-                                               ObjectId{source.goods.item->id()} ==
-                                                   transfer.item.id;
-                                      }),
-              "the entry does not record the item's contents, so the present ones are shown");
+  const std::optional<std::int64_t> deposit_count = find_net_deposit(transfer, player);
+  if (const std::int64_t count = preview.losses.front().get_remaining_count();
+      deposit_count && *deposit_count < count) {
+    preview.warnings.push_back(fmt::format(
+        "the player's net deposit of these goods in the stash is {}, so the other {} may be "
+        "other players'",
+        *deposit_count, count - *deposit_count));
+  }
+  for (const PreviewSource& source : preview.sources) {
+    if (!source.goods.has_inferred_contents || source.goods.contents.empty()) continue;
+    const std::vector<std::string> additions = describe_contents(source.goods, /*are_moved=*/false);
+    preview.warnings.push_back(
+        "the entry does not record the item's contents, so the present ones are shown" +
+        (additions.empty() ? "" : ", without these later additions: " + join_goods(additions)));
+  }
 }
 
 }  // namespace
@@ -175,8 +213,8 @@ Entry read_returnable_transfer(Database& database, std::uint64_t sequence, Objec
   return std::move(*transfer);
 }
 
-ReturnSource limit_source(ReturnSource source, const Entry& transfer, std::vector<Loss> losses,
-                          bool has_contents) {
+ReturnSource limit_source(Database& database, ReturnSource source, const Entry& transfer,
+                          std::vector<Loss> losses, bool has_contents) {
   const auto deduct_loss = [&](const std::optional<ItemGoods>& item, std::int64_t count) {
     return history::deduct_goods(losses, item, count);
   };
@@ -201,16 +239,16 @@ ReturnSource limit_source(ReturnSource source, const Entry& transfer, std::vecto
       deduct_loss(std::nullopt, std::min(bag.balance, get_recorded_goods(bag.id).balance));
   ReturnSource::MovedGoods& moved_goods = source.moved_goods.emplace();
   moved_goods[bag.id] = bag;
-  const bool moves_all =
-      has_contents && bag.id == transfer.item.id && history::has_unrecorded_contents(transfer);
+  if (has_contents && bag.id == transfer.item.id && history::has_unrecorded_contents(transfer)) {
+    add_earlier_contents(database, transfer, source);
+    return source;
+  }
   for (const proto::Object& content : source.contents) {
     ItemGoods goods = get_item_goods(content);
-    if (!moves_all) {
-      const ItemGoods recorded = get_recorded_goods(goods.id);
-      goods.unit_count = deduct_loss(goods, std::min(goods.unit_count, recorded.unit_count));
-      if (goods.unit_count == 0) continue;
-      goods.balance = deduct_loss(std::nullopt, std::min(goods.balance, recorded.balance));
-    }
+    const ItemGoods recorded = get_recorded_goods(goods.id);
+    goods.unit_count = deduct_loss(goods, std::min(goods.unit_count, recorded.unit_count));
+    if (goods.unit_count == 0) continue;
+    goods.balance = deduct_loss(std::nullopt, std::min(goods.balance, recorded.balance));
     moved_goods[goods.id] = goods;
   }
   return source;
@@ -232,7 +270,7 @@ ReturnPreview preview_transfer(const ReturnInputs& inputs, std::uint64_t sequenc
         fmt::format("only the latest {} receipts are listed", max_preview_receipt_count));
   }
   history::UnitTrace trace = history::trace_units(database, transfer, player);
-  preview.sources = list_sources(inputs, preview, std::move(trace.unit_counts), player);
+  preview.sources = list_sources(inputs, database, preview, std::move(trace.unit_counts), player);
   const bool omits_traced_source = preview.sources.size() > max_preview_source_count &&
                                    preview.sources[max_preview_source_count].traced_count > 0;
   preview.sources.resize(std::min(preview.sources.size(), max_preview_source_count));
@@ -243,6 +281,8 @@ ReturnPreview preview_transfer(const ReturnInputs& inputs, std::uint64_t sequenc
       arrivals[root] = read_arrivals(database, trace.arrival_sequences[root], player);
     }
     source.arrivals = arrivals[root];
+    source.suggested_count = std::min(
+        source.traced_count, find_net_deposit(transfer, player).value_or(source.traced_count));
     source.stash_totals =
         read_source_totals(database, source.goods, {player, transfer.destination_root.id});
     if (source.goods.item && ObjectId{source.goods.item->id()} == transfer.item.id &&
@@ -260,7 +300,8 @@ ReturnPreview preview_transfer(const ReturnInputs& inputs, std::uint64_t sequenc
   return preview;
 }
 
-ReturnPreview preview_source(Database& database, ReturnSource source, ObjectId player) {
+ReturnPreview preview_source(Database& database, ReturnSource source, ObjectId player,
+                             bool is_history_stalled) {
   ReturnPreview preview{history::read_last_sequence(database)};
   std::vector<history::StashTotal> totals = read_source_totals(database, source, {player, player});
   if (std::ranges::any_of(totals, [&](const auto& total) { return total.player.id != player; })) {
@@ -269,8 +310,14 @@ ReturnPreview preview_source(Database& database, ReturnSource source, ObjectId p
              history::is_shared_stash(database, ObjectId{source.root.id()}, player)) {
     // The totals of the item's name omit its contents and its former names.
     preview.warnings.emplace_back("other players have stored or taken goods at this holder");
+  } else if (history::is_stash_kind(source.root.data().kind()) &&
+             (is_history_stalled || !history::read_gap_rows(database).empty())) {
+    preview.warnings.emplace_back(
+        "the history is incomplete, so other players may have stored goods at this holder");
   }
-  preview.sources.push_back({.goods = std::move(source), .stash_totals = std::move(totals)});
+  std::string digest = source.item ? digest_source(source) : "";
+  preview.sources.push_back(
+      {.goods = std::move(source), .digest = std::move(digest), .stash_totals = std::move(totals)});
   return preview;
 }
 
@@ -283,10 +330,12 @@ void to_json(nlohmann::json& json, const PreviewSource& source) {
           {source.goods.item ? "quantity" : "amount", source.goods.count},
           {"description", describe_source(source.goods)},
           {"traced_count", source.traced_count},
+          {"suggested_count", source.suggested_count},
           {"missing_goods", source.missing_goods},
           {"arrivals", source.arrivals},
           {"stash_totals", source.stash_totals}};
   if (source.goods.cash_holder) json["root"] = summarize_object(source.goods.root);
+  if (!source.digest.empty()) json["digest"] = source.digest;
   if (!source.goods.item) return;
   json["item"] = summarize_object(*source.goods.item);
   json["has_contents"] = !source.goods.contents.empty() || source.goods.item->data().balance() > 0;

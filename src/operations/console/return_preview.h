@@ -15,6 +15,8 @@ struct ReturnInputs {
   std::function<std::optional<history::ObjectState>(ObjectId)> find_object;
   // Returns a snapshot with the entries of every state that find_object has returned so far.
   std::function<history::Database()> open_history;
+  // Whether open_history lacks such entries, because it waits for a shard. Call it before that.
+  std::function<bool()> is_history_stalled = [] { return false; };
 };
 
 // An entry that brought a holder the traced goods, and what that holder gave in it.
@@ -24,8 +26,10 @@ struct Arrival {
 };
 
 struct PreviewSource {
-  ReturnSource goods;             // The most that one return may take.
-  std::int64_t traced_count = 0;  // The part of goods.count that history::trace_units suggests.
+  ReturnSource goods;                // The most that one return may take.
+  std::int64_t traced_count = 0;     // The part of goods.count that history::trace_units suggests.
+  std::int64_t suggested_count = 0;  // The same, within the player's net deposit in a shared stash.
+  std::string digest;                // digest_source, for an item without a transfer.
   std::vector<std::string> missing_goods;  // That the item had at the transfer, and lacks now.
   std::vector<Arrival> arrivals;
   std::vector<history::StashTotal> stash_totals;  // If the holder is a stash or trunk.
@@ -45,15 +49,16 @@ struct ReturnPreview {
 [[nodiscard]] history::Entry read_returnable_transfer(history::Database& database,
                                                       std::uint64_t sequence, ObjectId player);
 // Limits the count and the contents of `source` to what `transfer` has moved and staff have not
-// returned. Only recorded contents move with a bag, and none without `has_contents`.
-[[nodiscard]] ReturnSource limit_source(ReturnSource source, const history::Entry& transfer,
+// returned. Only the contents of that time move with a bag, and none without `has_contents`.
+[[nodiscard]] ReturnSource limit_source(history::Database& database, ReturnSource source,
+                                        const history::Entry& transfer,
                                         std::vector<history::Loss> losses, bool has_contents);
 
 [[nodiscard]] ReturnPreview preview_transfer(const ReturnInputs& inputs, std::uint64_t sequence,
                                              ObjectId player);
 // For goods that staff name without a transfer.
 [[nodiscard]] ReturnPreview preview_source(history::Database& database, ReturnSource source,
-                                           ObjectId player);
+                                           ObjectId player, bool is_history_stalled);
 
 void to_json(nlohmann::json& json, const Arrival& arrival);
 void to_json(nlohmann::json& json, const PreviewSource& source);

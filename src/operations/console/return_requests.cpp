@@ -29,7 +29,8 @@ ReturnInputs make_inputs(const Backend& backend, const ApiRequest& request) {
   return {[&backend](ObjectId id) { return backend.history.find_object(id); },
           [&backend, deadline = request.deadline] {
             return open_current_history(backend.history, deadline);
-          }};
+          },
+          [&backend] { return backend.history.get_status().is_stalled; }};
 }
 
 template <typename Integer>
@@ -44,6 +45,7 @@ ReturnRequest read_request(const Backend& backend, const json& arguments) {
                         .quantity = find_integer<std::int64_t>(arguments, "quantity"),
                         .amount = find_integer<std::int64_t>(arguments, "amount"),
                         .has_contents = arguments.value("with_contents", true)};
+  if (arguments.contains("digest")) request.digest = arguments["digest"].get<std::string>();
   if (request.transfer) backend.city.require_current_state();
   try {
     if (arguments.contains("from")) request.from = backend.city.get_object(arguments["from"]);

@@ -18,6 +18,8 @@ struct ReturnSource {
   // What moves of the item and its contents; the rest stays with `root`. If absent, all moves.
   std::optional<MovedGoods> moved_goods;
   std::optional<proto::Object> cash_holder;  // The item of `root` that has the cash, if any.
+  // The transfer has not recorded the contents, so those that were added since are left out.
+  bool has_inferred_contents = false;
 
   // Returns the object that a request names as `from`.
   [[nodiscard]] const proto::Object& get_holder() const {
@@ -36,8 +38,15 @@ struct ReturnSource {
 // moves nothing that is added later.
 void select_present_goods(ReturnSource& source);
 
+// Returns 16 hexadecimal digits that change with the ids, units and cash of source.item and of its
+// contents, and with their root.
+[[nodiscard]] std::string digest_source(const ReturnSource& source);
+
 // Returns a text like "1 x Bag (with 5 cash) (without 1 x Ring) from ada".
 [[nodiscard]] std::string describe_source(const ReturnSource& source);
+// Returns the goods of source.item and its contents that move, or else those that stay.
+[[nodiscard]] std::vector<std::string> describe_contents(const ReturnSource& source,
+                                                         bool are_moved);
 // Returns "2 x NAME", or without `item` "2 cash".
 [[nodiscard]] std::string describe_goods(const std::optional<history::ItemGoods>& item,
                                          std::int64_t count);

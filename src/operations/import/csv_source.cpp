@@ -3,9 +3,9 @@
 
 #include <boost/algorithm/string.hpp>
 #include <charconv>
-#include <regex>
 #include <set>
 
+#include "operations/import/csv_ambiguity.h"
 #include "operations/import/row_source.h"
 
 namespace nimbara::data_import {
@@ -58,15 +58,6 @@ bool parse_boolean(const std::string& cell) {
   throw InvalidRow(fmt::format("\"{:.40}\" is none of true, false, yes, no, 1 and 0", cell));
 }
 
-// A spreadsheet shows and saves a long number, such as a Steam or Discord id, without its last
-// digits.
-void reject_rounded_identifier(const std::string& cell) {
-  static const std::regex pattern(R"(\d[.,]\d{1,20}[Ee]\+\d\d)");
-  if (cell.find('+') == std::string::npos || !std::regex_match(cell, pattern)) return;
-  throw InvalidRow(fmt::format(
-      "\"{}\" is a number that a spreadsheet has rounded; export the column as text", cell));
-}
-
 // An empty cell is absent, as are the forms in which databases write SQL's NULL.
 void insert_cell(toml::table& table, std::string_view key, Field::Type type,
                  const std::string& cell) {
@@ -82,6 +73,7 @@ void insert_cell(toml::table& table, std::string_view key, Field::Type type,
   } else if (type == Field::TYPE_TABLE) {
     for (toml::node& value : parse_json(cell)) table.insert(key, std::move(value));
   } else {
+    reject_rounded_identifier(cell);
     table.insert(key, cell);
   }
 }
@@ -116,6 +108,8 @@ class CsvSource final : public RowSource {
       if (!columns_.empty()) return convert_cells();
       read_header();
     }
+    if (const auto error = std::exchange(ambiguities_, {}).find_error())
+      abandon_file(error->cause, error->line);
     return std::nullopt;
   }
 
@@ -143,6 +137,8 @@ class CsvSource final : public RowSource {
       if (const std::size_t index = line->find_first_of(",;\t");
           columns_.empty() && index != std::string::npos)
         csv_set_delim(&parser_, (*line)[index]);
+      if (byte_count == 0 && !columns_.empty())
+        ambiguities_.add_row(get_row_line(), static_cast<char>(csv_get_delim(&parser_)), *line);
       byte_count += line->append("\n").size();
       if (csv_parse(&parser_, line->data(), line->size(), add_cell, end_row, this) != line->size())
         abandon_file("a cell with a quote must be in quotes, and have each of its quotes doubled");
@@ -171,7 +167,9 @@ class CsvSource final : public RowSource {
     }
   }
 
-  [[nodiscard]] toml::table convert_cells() const {
+  [[nodiscard]] toml::table convert_cells() {
+    for (std::size_t index = 0; index < std::min(cells_.size(), columns_.size()); ++index)
+      ambiguities_.add_cell(columns_[index], cells_[index]);
     if (cells_.size() < min_cell_count_) {
       throw InvalidRow(
           fmt::format("the row has {} cells; the header has {}", cells_.size(), min_cell_count_));
@@ -196,16 +194,17 @@ class CsvSource final : public RowSource {
   }
 
   void convert_cell(std::size_t index, const proto::TypeDefinition* type, toml::table& row,
-                    toml::table& fields) const {
-    const std::string_view column = columns_[index];
-    if (column == "account" || column == "id" || column == "holder" || column == "unique_key")
-      reject_rounded_identifier(cells_[index]);
-    if (!column.starts_with(field_prefix))
-      return insert_cell(row, column, get_property_type(column), cells_[index]);
-    const std::string_view name = column.substr(field_prefix.size());
-    if (const Field* field = find_field_ignoring_case(type, name))
-      return insert_cell(fields, field->name(), field->type(), cells_[index]);
-    insert_cell(fields, name, Field::TYPE_TEXT, cells_[index]);
+                    toml::table& fields) {
+    const std::string& column = columns_[index];
+    const bool is_field = column.starts_with(field_prefix);
+    std::string_view key = std::string_view(column).substr(is_field ? field_prefix.size() : 0);
+    Field::Type cell_type = is_field ? Field::TYPE_TEXT : get_property_type(column);
+    if (const Field* field = is_field ? find_field_ignoring_case(type, key) : nullptr) {
+      key = field->name();
+      cell_type = field->type();
+    }
+    insert_cell(is_field ? fields : row, key, cell_type, cells_[index]);
+    if (cell_type == Field::TYPE_NUMBER) ambiguities_.add_number(column, cells_[index]);
   }
 
   const game::Content& content_;
@@ -215,6 +214,7 @@ class CsvSource final : public RowSource {
   std::size_t type_index_ = 0;
   std::vector<std::string> cells_;
   bool is_row_complete_ = false;
+  AmbiguityDetector ambiguities_;
 };
 
 }  // namespace

@@ -88,6 +88,7 @@ class Planner {
   }
 
   void fetch_rows() {
+    plan_ = {};
     rows_ = fetch_states(set_.rows,
                          [](const Row& row, auto& request) { request.add_row_keys(row.row_key); });
     for (const std::uint64_t id : rows_.ids()) {
@@ -98,21 +99,62 @@ class Planner {
     }
   }
 
-  // Otherwise the new items of an existing row would be dropped without notice.
+  // Otherwise an item would be created twice, or the new items of an existing row would be dropped
+  // without notice.
   void check_item_rows() {
-    std::vector<std::size_t> indexes;
+    std::vector<const std::string*> keys;
     for (std::size_t index = 0; index < set_.rows.size(); ++index) {
-      if (!is_new(index) && !set_.rows[index].items_key.empty()) indexes.push_back(index);
+      const Row& row = set_.rows[index];
+      for (const NamedItem& item : row.named_items) keys.push_back(&item.row_key);
+      if (is_new(index) || row.all_items_key.empty()) continue;
+      keys.push_back(&row.all_items_key);
+      if (!row.unnamed_items_key.empty()) keys.push_back(&row.unnamed_items_key);
     }
-    const proto::RowReply reply = fetch_states(indexes, [&](std::size_t index, auto& request) {
-      request.add_row_keys(set_.rows[index].items_key);
-    });
+    const proto::RowReply reply = fetch_states(
+        keys, [](const std::string* key, auto& request) { request.add_row_keys(*key); });
+    HashSet<const std::string*> created_keys;
     for (int index = 0; index < reply.is_created_size(); ++index) {
-      if (reply.is_created(index)) continue;
-      report_row(indexes[index],
-                 "an earlier import has created this row with other item rows, and an import adds "
-                 "no items to an existing object");
+      if (reply.is_created(index)) created_keys.insert(keys[index]);
     }
+    if (has_concurrent_creation(created_keys)) return check_item_rows();
+    for (std::size_t index = 0; index < set_.rows.size(); ++index) {
+      const Row& row = set_.rows[index];
+      if (!created_keys.contains(&row.all_items_key)) check_items(index, created_keys);
+    }
+  }
+
+  void check_items(std::size_t row_index, const HashSet<const std::string*>& created_keys) {
+    const Row& row = set_.rows[row_index];
+    for (const NamedItem& item : row.named_items) {
+      if (created_keys.contains(&item.row_key) != is_new(row_index)) continue;
+      errors_.push_back(set_.make_error(
+          item.origin, is_new(row_index)
+                           ? "an earlier import has created this item in another holder, where it "
+                             "stays; remove this row"
+                           : "an earlier import has created the holder without this item, and an "
+                             "import adds no items to an existing object"));
+    }
+    if (!is_new(row_index) && !row.unnamed_items_key.empty() &&
+        !created_keys.contains(&row.unnamed_items_key)) {
+      report_row(
+          row_index,
+          "an earlier import has created this row with other item rows without an id, and an "
+          "import adds no items to an existing object");
+    }
+  }
+
+  // Returns whether another import has created the holder of such an item since fetch_rows.
+  bool has_concurrent_creation(const HashSet<const std::string*>& created_keys) {
+    const auto has_created_item = [&](std::size_t index) {
+      return std::ranges::any_of(set_.rows[index].named_items, [&](const NamedItem& item) {
+        return created_keys.contains(&item.row_key);
+      });
+    };
+    std::vector<std::size_t> indexes;
+    std::ranges::copy_if(plan_.new_row_indexes, std::back_inserter(indexes), has_created_item);
+    if (indexes.empty()) return false;
+    fetch_rows();
+    return !std::ranges::all_of(indexes, [&](std::size_t index) { return is_new(index); });
   }
 
   void fetch_references() {
@@ -123,7 +165,7 @@ class Planner {
     HashMap<std::string, const Reference*> missing;
     for (int index = 0; index < reply.ids_size(); ++index) {
       plan_.reference_ids.push_back(ObjectId{reply.ids(index)});
-      if (!reply.is_created(index))
+      if (!reply.is_created(index) || reply.ids(index) == 0)  // An item's row has no id.
         missing[set_.references[index].row_key] = &set_.references[index];
     }
     for (const std::size_t index : plan_.new_row_indexes) missing.erase(set_.rows[index].row_key);
@@ -140,6 +182,7 @@ class Planner {
         !characters.empty() && std::ranges::none_of(account.row_indexes, [&](std::size_t index) {
           return plan_.row_ids[index] == characters.front();
         });
+    std::optional<std::size_t> previous_index;
     for (const std::size_t index : account.row_indexes) {
       if (!is_new(index)) continue;
       if (is_foreign && !extends_accounts_) {
@@ -153,7 +196,8 @@ class Planner {
         return report_row(index, fmt::format("account: \"{}\" exceeds {} characters", name,
                                              max_character_number));
       plan_.characters[index] = {make_account_key(name, characters.size() + 1),
-                                 characters.empty() ? ObjectId{} : characters.front()};
+                                 characters.empty() ? ObjectId{} : characters.front(),
+                                 std::exchange(previous_index, index)};
       characters.push_back(plan_.row_ids[index]);
     }
   }

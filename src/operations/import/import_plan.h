@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "core/containers.h"
 #include "core/ids.h"
@@ -17,6 +18,7 @@ struct ImportPlan {
   struct Character {
     std::string unique_key;
     ObjectId first_character{};  // The first character of its account; 0 for that character itself.
+    std::optional<std::size_t> previous_row_index;  // The account's previous new character.
   };
 
   std::vector<std::size_t> new_row_indexes;         // The rows that are not created, ascending.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "game/transaction/objects.h"
+#include "operations/import/row_order.h"
 
 namespace nimbara::data_import {
 namespace {
@@ -11,7 +12,7 @@ namespace {
 // steps stay on time.
 constexpr int max_reserved_row_count = 1'024;
 constexpr int max_created_row_count = 256;
-constexpr int max_created_object_count = 2'048;
+constexpr std::size_t max_created_object_count = 2'048;
 constexpr std::size_t max_record_byte_count = 512U << 10U;
 constexpr int max_attempt_count_without_progress = 5;
 
@@ -32,10 +33,11 @@ void fill_row(const RowSet& set, const ImportPlan& plan, std::size_t index,
   const Row& row = set.rows[index];
   message.ParseFromString(row.objects);
   message.set_row_key(row.row_key);
-  if (!row.items_key.empty()) message.add_item_row_keys(row.items_key);
+  for (const NamedItem& item : row.named_items) message.add_item_row_keys(item.row_key);
+  if (!row.unnamed_items_key.empty()) message.add_item_row_keys(row.unnamed_items_key);
   for (proto::Object& object : *message.mutable_objects()) {
     object.clear_id();
-    if (!row.has_references) continue;
+    if (row.reference_indexes.empty()) continue;
     proto::ObjectData& data = *object.mutable_data();
     resolve_references<proto::PublicState>(plan, *data.mutable_public_state());
     resolve_references<proto::ControllerState>(plan, *data.mutable_controller_state());
@@ -52,13 +54,13 @@ void fill_row(const RowSet& set, const ImportPlan& plan, std::size_t index,
   data.set_controller_state(state.SerializeAsString());
 }
 
-ImportTotals count_totals(const RowSet& set, const ImportPlan& plan) {
-  ImportTotals totals{.skipped_row_count = set.rows.size() - plan.new_row_indexes.size(),
-                      .character_count = plan.characters.size(),
-                      .other_root_count = plan.new_row_indexes.size() - plan.characters.size()};
+ImportTotals count_totals(const RowSet& set, const std::vector<std::size_t>& created_row_indexes) {
+  ImportTotals totals{.skipped_row_count = set.rows.size() - created_row_indexes.size()};
   proto::CreateRows::Row message;
-  for (const std::size_t index : plan.new_row_indexes) {
+  for (const std::size_t index : created_row_indexes) {
     message.ParseFromString(set.rows[index].objects);
+    const bool is_character = message.objects(0).data().kind() == proto::KIND_PLAYER_CHARACTER;
+    ++(is_character ? totals.character_count : totals.other_root_count);
     totals.stack_count += message.objects_size() - 1;
     for (const proto::Object& object : message.objects()) totals.balance += object.data().balance();
   }
@@ -87,25 +89,46 @@ class PlanExecutor {
   }
 
   bool create_rows(const ImportPlan& plan) {
-    const std::vector<std::size_t>& indexes = plan.new_row_indexes;
-    for (std::size_t count = 0; count < indexes.size();) {
+    const std::vector<OrderedRow> rows = order_rows(set_, plan);
+    for (std::size_t count = 0; count < rows.size();) {
       proto::Record record;
       proto::CreateRows& creation = *record.mutable_create_rows();
       creation.set_definition_version(definition_version_);
-      int object_count = 0;
+      std::vector<std::size_t> indexes;
+      std::size_t object_count = 0;
       std::size_t byte_count = 0;
-      for (; count < indexes.size() && creation.rows_size() < max_created_row_count &&
-             object_count < max_created_object_count && byte_count < max_record_byte_count;
+      for (; count < rows.size() &&
+             (rows[count].joins_previous_row ||
+              (creation.rows_size() < max_created_row_count &&
+               object_count < max_created_object_count && byte_count < max_record_byte_count));
            ++count) {
-        proto::CreateRows::Row& row = *creation.add_rows();
-        fill_row(set_, plan, indexes[count], row);
-        object_count += row.objects_size();
-        byte_count += set_.rows[indexes[count]].objects.size();
+        const std::size_t index = indexes.emplace_back(rows[count].row_index);
+        fill_row(set_, plan, index, *creation.add_rows());
+        object_count += set_.rows[index].object_count;
+        byte_count += set_.rows[index].objects.size();
       }
-      if (!propose_record(std::move(record))) return false;
-      if (options_.handle_progress) options_.handle_progress("Creating", count, indexes.size());
+      if (!propose_record(std::move(record))) {
+        if (was_proposal_repeated_) repeated_row_indexes_ = std::move(indexes);
+        return false;
+      }
+      std::ranges::copy(indexes, std::back_inserter(created_row_indexes_));
+      if (options_.handle_progress) options_.handle_progress("Creating", count, rows.size());
     }
     return true;
+  }
+
+  // A rejected repetition of a record follows its accepted original, if all of its rows exist.
+  void count_repeated_rows(const ImportPlan& next_plan) {
+    const std::vector<std::size_t> indexes = std::exchange(repeated_row_indexes_, {});
+    if (std::ranges::none_of(indexes, [&](std::size_t index) {
+          return std::ranges::binary_search(next_plan.new_row_indexes, index);
+        })) {
+      std::ranges::copy(indexes, std::back_inserter(created_row_indexes_));
+    }
+  }
+
+  [[nodiscard]] const std::vector<std::size_t>& get_created_row_indexes() const {
+    return created_row_indexes_;
   }
 
   [[noreturn]] void throw_rejection() const {
@@ -117,6 +140,7 @@ class PlanExecutor {
     proto::ToReplica request;
     *request.mutable_proposal()->mutable_record() = std::move(record);
     const proto::FromReplica reply = send_request_(std::move(request));
+    was_proposal_repeated_ = options_.was_request_repeated();
     if (!reply.has_proposal_reply())
       throw std::runtime_error("the log has answered a proposal with another reply");
     const proto::Verdict verdict = reply.proposal_reply().verdict();
@@ -147,9 +171,18 @@ class PlanExecutor {
   const RequestSender& send_request_;
   std::uint64_t definition_version_ = definition_.version();
   std::string rejection_detail_;
+  bool was_proposal_repeated_ = false;
+  std::vector<std::size_t> created_row_indexes_;
+  std::vector<std::size_t> repeated_row_indexes_;
 };
 
 }  // namespace
+
+std::string format_totals(const ImportTotals& totals) {
+  return fmt::format("characters: {}; other objects: {}; item stacks: {}; cash: {}",
+                     totals.character_count, totals.other_root_count, totals.stack_count,
+                     totals.balance);
+}
 
 proto::WorldDefinition fetch_definition(const RequestSender& send_request) {
   proto::ToReplica request;
@@ -160,8 +193,8 @@ proto::WorldDefinition fetch_definition(const RequestSender& send_request) {
 ImportTotals import_rows(const RowSet& set, const proto::WorldDefinition& definition,
                          const ImportOptions& options, const RequestSender& send_request) {
   ImportPlan plan = plan_import(set, options.extends_accounts, send_request);
-  const ImportTotals totals = count_totals(set, plan);
-  if (options.is_dry_run) return totals;
+  std::ignore = order_rows(set, plan);  // It may throw, which should precede any change.
+  if (options.is_dry_run) return count_totals(set, plan.new_row_indexes);
   PlanExecutor executor(set, definition, options, send_request);
   const auto count_remaining_steps = [&] {
     return plan.new_row_indexes.size() + plan.unreserved_row_indexes.size();
@@ -170,10 +203,20 @@ ImportTotals import_rows(const RowSet& set, const proto::WorldDefinition& defini
     if (!plan.unreserved_row_indexes.empty()) {
       executor.reserve_rows(plan);
     } else if (executor.create_rows(plan)) {
-      return totals;
+      return count_totals(set, executor.get_created_row_indexes());
     }
     const std::size_t step_count = count_remaining_steps();
-    plan = plan_import(set, options.extends_accounts, send_request);
+    try {
+      plan = plan_import(set, options.extends_accounts, send_request);
+    } catch (const InvalidImport& error) {
+      if (executor.get_created_row_indexes().empty()) throw;
+      throw std::runtime_error(fmt::format(
+          "the city has changed during the import, and now {}\nThe import is incomplete. It has "
+          "created {}. Correct the rows above and repeat the command; the created objects stay as "
+          "they are",
+          error.what(), format_totals(count_totals(set, executor.get_created_row_indexes()))));
+    }
+    executor.count_repeated_rows(plan);
     attempt_count = count_remaining_steps() < step_count ? 0 : attempt_count + 1;
   }
   executor.throw_rejection();

@@ -10,10 +10,12 @@ struct ImportOptions {
   bool extends_accounts = false;  // See plan_import.
   // Gets the name of a phase, its finished rows, and all of its rows.
   std::function<void(std::string_view, std::size_t, std::size_t)> handle_progress;
+  // Returns whether the RequestSender has sent its latest request more than once.
+  std::function<bool()> was_request_repeated = [] { return false; };
 };
 
 struct ImportTotals {
-  std::size_t skipped_row_count = 0;  // An earlier import has created them.
+  std::size_t skipped_row_count = 0;  // Another import has created them.
   // These count the other rows:
   std::size_t character_count = 0;
   std::size_t other_root_count = 0;
@@ -21,8 +23,12 @@ struct ImportTotals {
   __int128_t balance = 0;
 };
 
+// Returns "characters: 1; other objects: 2; item stacks: 3; cash: 4".
+[[nodiscard]] std::string format_totals(const ImportTotals& totals);
+
 [[nodiscard]] proto::WorldDefinition fetch_definition(const RequestSender& send_request);
-// `set` was read under `definition`. It is safe to repeat the call after any exception.
+// `set` was read under `definition`. It is safe to repeat the call after any exception. It throws
+// InvalidImport only if it has created nothing.
 ImportTotals import_rows(const RowSet& set, const proto::WorldDefinition& definition,
                          const ImportOptions& options, const RequestSender& send_request);
 

@@ -22,14 +22,21 @@ class ContentBuilder {
   void complete_row() {
     message_.ParseFromString(root_.objects);
     attach_items(root_, /*holder_number=*/1);
-    std::ranges::sort(item_hashes_);
-    root_.items_key = make_row_key(root_.row_key, fmt::to_string(fmt::join(item_hashes_, "")));
+    root_.all_items_key = make_items_key(item_hashes_);
+    root_.unnamed_items_key = make_items_key(unnamed_item_hashes_);
+    root_.object_count = message_.objects_size();
     root_.objects = message_.SerializeAsString();
     if (const std::string cause = find_exceeded_limit(); !cause.empty())
       errors_.push_back(set_.make_error(root_.origin, "with the rows of its items, " + cause));
   }
 
  private:
+  [[nodiscard]] std::string make_items_key(std::vector<std::string_view>& hashes) const {
+    if (hashes.empty()) return {};
+    std::ranges::sort(hashes);
+    return make_row_key(root_.row_key, fmt::to_string(fmt::join(hashes, "")));
+  }
+
   void attach_items(const Row& root, std::uint64_t holder_number) {
     for (std::vector holders{std::pair(&root, holder_number)}; !holders.empty();) {
       const auto [holder, number] = holders.back();
@@ -38,29 +45,36 @@ class ContentBuilder {
       if (entry == unattached_items_.end()) continue;
       for (const ItemRow* item : entry->second) {
         holders.emplace_back(&item->row, message_.objects_size() + 1);
-        append_objects(item->row, number);
+        // Beyond the limit, the loop only keeps the remaining items from counting as orphans.
+        if (byte_count_ <= max_row_byte_count) append_objects(*item, number);
       }
       unattached_items_.erase(entry);
     }
   }
 
-  void append_objects(const Row& item, std::uint64_t holder_number) {
+  void append_objects(const ItemRow& item, std::uint64_t holder_number) {
     const int offset = message_.objects_size();
-    message_.MergeFromString(item.objects);
+    message_.MergeFromString(item.row.objects);
+    byte_count_ += item.row.objects.size();
     for (int index = offset; index < message_.objects_size(); ++index) {
       proto::Object& object = *message_.mutable_objects(index);
       object.set_holder(object.holder() == 0 ? holder_number : object.holder() + offset);
       const std::string& key = object.data().unique_key();
       if (!key.empty()) set_.unique_keys.push_back({row_index_, key});
     }
-    item_hashes_.push_back(item.items_key);
-    root_.has_references = root_.has_references || item.has_references;
+    item_hashes_.push_back(item.value_hash);
+    if (item.row.row_key.empty()) {
+      unnamed_item_hashes_.push_back(item.value_hash);
+    } else {
+      root_.named_items.push_back({item.row.origin, item.row.row_key});
+    }
+    std::ranges::copy(item.row.reference_indexes, std::back_inserter(root_.reference_indexes));
   }
 
   [[nodiscard]] std::string find_exceeded_limit() const {
     const proto::Kind kind = game::to_kind(message_.objects(0).data().kind());
     if (game::is_npc(kind) || kind == proto::KIND_DOOR) return "a door or an NPC would hold items";
-    if (root_.objects.size() > max_row_byte_count)
+    if (std::max(byte_count_, root_.objects.size()) > max_row_byte_count)
       return fmt::format("the object exceeds {} bytes", max_row_byte_count);
     std::vector<std::size_t> depths(message_.objects_size());
     std::vector<std::size_t> held_counts(message_.objects_size());
@@ -82,6 +96,8 @@ class ContentBuilder {
   std::vector<world::ValidationError>& errors_;
   proto::CreateRows::Row message_;
   std::vector<std::string_view> item_hashes_;
+  std::vector<std::string_view> unnamed_item_hashes_;
+  std::size_t byte_count_ = 0;  // The size of the appended rows.
 };
 
 }  // namespace

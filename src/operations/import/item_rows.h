@@ -6,10 +6,10 @@
 namespace nimbara::data_import {
 
 struct ItemRow {
-  // Its row_key is empty unless it has an id, and its items_key is a hash of its values. Its
-  // outermost stacks have holder 0.
+  // Its row_key is empty unless it has an id. Its outermost stacks have holder 0.
   Row row;
   Reference holder;
+  std::string value_hash;
 };
 
 // Moves each item into the row of its root.

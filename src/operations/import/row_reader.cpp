@@ -15,6 +15,7 @@ namespace {
 using world::Section;
 
 constexpr std::size_t max_row_count = 10'000'000;
+constexpr std::size_t max_object_count = 20'000'000;  // A row's quantity may make many stacks.
 constexpr std::size_t max_error_count = 1'000;
 constexpr std::size_t max_id_byte_count = 256;
 // The key of a further character ends with a separator and two digits.
@@ -55,7 +56,7 @@ std::string hash_values(const toml::table& table) {
 }  // namespace
 
 RowReader::RowReader(const proto::WorldDefinition& definition, bool runs_on_create)
-    : definition_(definition), runs_on_create_(runs_on_create) {
+    : definition_(definition), set_{.runs_on_create = runs_on_create} {
   objects_.add_type(make_character_type(definition.new_character(), content_));
   for (const proto::TypeDefinition& type : content_.get_message().types()) {
     if (type.name() != character_type_name) objects_.add_type(type);
@@ -113,11 +114,15 @@ void RowReader::read_row(Section& section) {
     throw InvalidImport({set_.make_error(
         origin_, fmt::format("one command imports at most {} rows", max_row_count))});
   }
-  has_references_ = false;
+  row_reference_indexes_.clear();
   const proto::TypeDefinition* type = objects_.find_type(section);
   if (type == nullptr) return;
   type->kind() == proto::KIND_ITEM ? read_item(section) : read_root(section, *type);
   section.report_unknown_keys();
+  if (object_count_ > max_object_count) {
+    throw InvalidImport({set_.make_error(
+        origin_, fmt::format("one command creates at most {} objects", max_object_count))});
+  }
 }
 
 void RowReader::read_root(Section& section, const proto::TypeDefinition& type) {
@@ -131,7 +136,7 @@ void RowReader::read_root(Section& section, const proto::TypeDefinition& type) {
   if (type.kind() == proto::KIND_DOOR && game::get_public_state(root.data()).door_width_mm() >
                                              content_.get_message().max_door_width_mm())
     section.report("width_m", "the door is wider than every door of the world's files");
-  if (!runs_on_create_) {
+  if (!set_.runs_on_create) {
     proto::ServerState state = game::get_server_state(root.data());
     state.mutable_script()->set_is_initialized(true);
     root.mutable_data()->set_server_state(state.SerializeAsString());
@@ -148,10 +153,15 @@ void RowReader::read_item(Section& section) {
   section.require_key("holder");
   std::optional<Reference> holder = read_reference(section, "holder");
   world::Placement placement;
-  objects_.read_item(section, ObjectId{}, /*depth=*/1, placement);
+  std::size_t& held_count = held_counts_[holder ? holder->row_key : ""];
+  if (held_count > max_held_object_count) {
+    section.accept_unknown_keys();  // attach_item_rows refuses the holder.
+  } else {
+    held_count += objects_.read_item(section, ObjectId{}, /*depth=*/1, placement);
+  }
   if (!holder) return;
-  items_.push_back({make_row(section, id, std::move(placement)), std::move(*holder)});
-  items_.back().row.items_key = hash_values(section.get_table());
+  items_.push_back({make_row(section, id, std::move(placement)), std::move(*holder),
+                    hash_values(section.get_table())});
 }
 
 std::string RowReader::read_character(Section& section, proto::Object& character) {
@@ -198,15 +208,18 @@ std::optional<Reference> RowReader::read_reference(Section& section, std::string
 std::uint64_t RowReader::read_placeholder(Section& section, std::string_view key) {
   std::optional<Reference> reference = read_reference(section, key);
   if (!reference) return 0;
-  has_references_ = true;
   const auto [entry, is_new] =
       reference_indexes_.try_emplace(reference->row_key, set_.references.size());
   if (is_new) set_.references.push_back(std::move(*reference));
+  row_reference_indexes_.push_back(entry->second);
   return first_placeholder + entry->second;
 }
 
 Row RowReader::make_row(Section& section, const std::string& id, world::Placement placement) {
-  Row row{.origin = origin_, .has_references = has_references_};
+  Row row{.origin = origin_,
+          .object_count = placement.objects.size(),
+          .reference_indexes = row_reference_indexes_};
+  object_count_ += row.object_count;
   proto::CreateRows::Row message;
   for (proto::Object& object : placement.objects) *message.add_objects() = std::move(object);
   row.objects = message.SerializeAsString();

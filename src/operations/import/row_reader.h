@@ -34,7 +34,6 @@ class RowReader {
                              world::Placement placement);
 
   const proto::WorldDefinition& definition_;
-  bool runs_on_create_;
   game::Content content_{definition_};
   world::GeometryReader geometry_{definition_, content_.get_message()};
   world::ObjectReader objects_{geometry_, std::bind_front(&RowReader::read_placeholder, this)};
@@ -42,10 +41,12 @@ class RowReader {
   std::deque<ItemRow> items_;
   HashMap<std::string, Origin> origins_;                   // By row key.
   HashMap<std::string, std::uint32_t> reference_indexes_;  // By row key.
+  HashMap<std::string, std::size_t> held_counts_;          // The stacks of item rows, by holder.
+  std::size_t object_count_ = 0;
   std::vector<world::ValidationError> errors_;
   // These describe the row that is being read.
   Origin origin_;
-  bool has_references_ = false;
+  std::vector<std::uint32_t> row_reference_indexes_;
 };
 
 }  // namespace nimbara::data_import

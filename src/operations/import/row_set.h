@@ -18,15 +18,25 @@ struct Origin {
   std::uint32_t line = 0;
 };
 
+// An item row that has an id.
+struct NamedItem {
+  Origin origin;
+  std::string row_key;
+};
+
 // A root with its contents.
 struct Row {
   Origin origin;
   std::string row_key;
-  std::string items_key;  // Identifies the item rows that it holds; empty without any.
+  std::vector<NamedItem> named_items;
+  // These identify item rows by their values, and are empty without such rows.
+  std::string unnamed_items_key;  // The item rows without an id.
+  std::string all_items_key;      // Release 0.5.0 has saved only this key.
   // A serialized CreateRows.Row, which takes a fraction of the parsed size. Its objects are
   // numbered from 1, and an object field has first_placeholder plus an index of RowSet::references.
   std::string objects;
-  bool has_references = false;
+  std::size_t object_count = 0;
+  std::vector<std::uint32_t> reference_indexes;
 };
 
 struct Reference {
@@ -49,6 +59,7 @@ struct RowSet {
   std::deque<Reference> references;
   std::vector<RowName> accounts;     // The accounts of the characters, in the order of the rows.
   std::vector<RowName> unique_keys;  // The keys of the other roots, and of items.
+  bool runs_on_create = false;
 
   [[nodiscard]] world::ValidationError make_error(Origin origin, std::string cause) const {
     return {file_names[origin.file_index], origin.line, std::move(cause)};

@@ -27,7 +27,8 @@ std::optional<std::string> RowSource::read_line(bool starts_row) {
   return text;
 }
 
-void RowSource::abandon_file(const std::string& cause) {
+void RowSource::abandon_file(const std::string& cause, std::optional<std::size_t> line) {
+  row_line_ = line.value_or(row_line_);
   is_abandoned_ = true;
   throw InvalidRow(cause);
 }

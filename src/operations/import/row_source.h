@@ -31,8 +31,8 @@ class RowSource {
   // Returns the next line without its LF, CRLF or CR, or nothing at the end. Throws InvalidRow for
   // a line that is too long or not UTF-8, which ends the file.
   [[nodiscard]] std::optional<std::string> read_line(bool starts_row);
-  // Throws InvalidRow, after which the file has no further line.
-  [[noreturn]] void abandon_file(const std::string& cause);
+  // Throws InvalidRow, after which the file has no further line. `line` replaces the row's.
+  [[noreturn]] void abandon_file(const std::string& cause, std::optional<std::size_t> line = {});
 
  private:
   std::istream& stream_;

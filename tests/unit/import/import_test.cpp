@@ -55,6 +55,13 @@ Files make_mixed_files() {
        R"({"type":"vehicle","unique_key":"plate:X","position_m":[5,6],"items":[{"type":"coffee"}]})"}};
 }
 
+// `row_format` gets each row's number, and that of the next row, which is 0 for the last one.
+Files make_numbered_rows(std::string header, std::string_view row_format, int row_count) {
+  for (int index = 0; index < row_count; ++index)
+    header += fmt::format(fmt::runtime(row_format), index, (index + 1) % row_count);
+  return {{"a.csv", header}};
+}
+
 class ImportTest : public testing::Test {
  protected:
   ImportTest() {
@@ -80,6 +87,7 @@ class ImportTest : public testing::Test {
   proto::FromReplica answer_request(const proto::ToReplica& request) {
     proto::FromReplica reply;
     if (request.has_proposal()) {
+      if (before_proposal_) before_proposal_(request.proposal().record());
       const ApplyResult result = apply_record(request.proposal().record());
       if (remaining_proposal_count_-- == 0) throw std::runtime_error("interrupted");
       reply.mutable_proposal_reply()->set_verdict(result.verdict);
@@ -94,7 +102,7 @@ class ImportTest : public testing::Test {
 
   ImportTotals import_files(const Files& files, const ImportOptions& options = {}) {
     const proto::WorldDefinition definition = *authority_->get_metadata().definition;
-    RowReader reader(definition, /*runs_on_create=*/false);
+    RowReader reader(definition, runs_on_create_);
     for (const auto& [name, text] : files) {
       std::istringstream stream(text);
       reader.read_file(name, stream);
@@ -148,6 +156,8 @@ class ImportTest : public testing::Test {
   }
 
   std::unique_ptr<Authority> authority_ = std::make_unique<Authority>();
+  bool runs_on_create_ = false;
+  std::function<void(const proto::Record&)> before_proposal_;
   int remaining_proposal_count_ = -1;  // The proposal after them is applied, but has no reply.
   std::int64_t recorded_balance_ = 0;  // By the history, as is the next.
   std::int64_t recorded_quantity_ = 0;
@@ -202,6 +212,88 @@ TEST_F(ImportTest, RefusesConflictsWithCityBeforeAnyChange) {
 
   import_files(further_character, {.extends_accounts = true});
   EXPECT_NE(get_character("bob", 2).id, ObjectId{});
+}
+
+TEST_F(ImportTest, IdentifiesAnItemRowByItsId) {
+  const auto make_files = [](const std::string& rows) {
+    return Files{
+        {"a.csv", "type,id,account,holder,quantity,fields.friend\ncharacter,1,ada,,,\n" + rows}};
+  };
+  import_files(make_files("coffee,5,,1,3,\n"));
+
+  EXPECT_THAT(get_error(make_files("character,2,bob,,,\ncoffee,5,,2,3,\n")),
+              HasSubstr("a.csv:4: an earlier import has created this item in another holder"));
+  EXPECT_THAT(get_error(make_files("coffee,5,,1,3,\ncoffee,6,,1,3,\n")),
+              HasSubstr("a.csv:4: an earlier import has created the holder without this item"));
+  EXPECT_THAT(get_error(make_files("character,2,bob,,,coffee:5\n")),
+              HasSubstr("a.csv:3: neither the files nor an earlier import have the coffee"));
+  EXPECT_EQ(import_files(make_files("coffee,5,,1,2,\ncharacter,2,bob,,,\n")).character_count, 1);
+  EXPECT_EQ(recorded_quantity_, 3);
+}
+
+TEST_F(ImportTest, CreatesNoRowBeforeThoseThatItNames) {
+  Files files =
+      make_numbered_rows("type,id,account,fields.friend\n", "character,{0},user{0},{1}\n", 600);
+  files[0].second += "character,second,user599,\n";
+  files.insert(files.begin(),
+               make_numbered_rows("type,id,fields.owner\n", "note,{},second\n", 300)[0]);
+  const auto check_references = [&](const proto::Record& /*record*/) {
+    const ObjectStore& store = authority_->get_store();
+    for (std::uint64_t id = 1; id <= 901; ++id) {
+      if (!store.contains(ObjectId{id})) continue;
+      const ObjectId target{
+          get_field(store.get(ObjectId{id}), id <= 300 ? "owner" : "friend").object()};
+      // The last row needs the first character of its account.
+      ASSERT_TRUE(store.contains(id == 901 ? ObjectId{900} : target)) << id;
+    }
+  };
+  before_proposal_ = check_references;
+
+  EXPECT_EQ(import_files(files).character_count, 601);
+}
+
+TEST_F(ImportTest, DividesALargeCycleOnlyWithoutOnCreate) {
+  const Files files = make_numbered_rows("type,id,fields.owner\n", "note,{},note:{}\n", 17'000);
+  runs_on_create_ = true;
+  EXPECT_THAT(get_error(files), HasSubstr("a.csv:16386: this row's object fields are in a cycle"));
+  runs_on_create_ = false;
+  EXPECT_EQ(import_files(files).other_root_count, 17'000);
+}
+
+TEST_F(ImportTest, CountsOnlyItsOwnRows) {
+  // Each record is applied before its proposal: by another import, or as the original of a
+  // repetition.
+  before_proposal_ = [&](const proto::Record& record) { apply_record(record); };
+  EXPECT_EQ(import_files(make_mixed_files()).skipped_row_count, 5);
+
+  const Files files = make_numbered_rows("type,account\n", "character,user{0}\n", 600);
+  EXPECT_EQ(import_files(files, {.was_request_repeated = [] { return true; }}).character_count,
+            600);
+}
+
+TEST_F(ImportTest, LateConflictStatesTheCreatedRows) {
+  before_proposal_ = [&](const proto::Record& record) {
+    if (!record.has_create_rows() || recorded_balance_ == 0) return;
+    proto::Record login;
+    login.mutable_claim_key()->set_key(make_account_key("user299"));
+    authority_->apply(get_successor(authority_->get_metadata().index), login);
+  };
+
+  EXPECT_THAT(
+      get_error(make_numbered_rows("type,account,balance\n", "character,user{0},1\n", 300)),
+      testing::AllOf(HasSubstr("a.csv:301: account"), HasSubstr("created characters: 256;")));
+}
+
+TEST_F(ImportTest, ReadsBackslashesAndPointsThatAreNotAmbiguous) {
+  import_files(
+      {{"a.csv", "type,id,fields.text,fields.weight\nnote,1,a\\nb,48.200\n"},
+       {"b.tsv",
+        "type\tid\tfields.text\tfields.weight\nnote\t2\t\"\\o/\"\t48.200\nnote\t3\t\t1.5\n"}});
+  const ObjectStore& store = authority_->get_store();
+  EXPECT_EQ(get_field(store.get(ObjectId{1}), "text").text(), "a\\nb");
+  EXPECT_EQ(get_field(store.get(ObjectId{2}), "text").text(), "\\o/");
+  for (const ObjectId id : {ObjectId{1}, ObjectId{2}})
+    EXPECT_EQ(get_field(store.get(id), "weight").number(), 48.2);
 }
 
 TEST_F(ImportTest, ReadsCsvAsSpreadsheetsSaveIt) {
@@ -269,6 +361,16 @@ TEST_F(ImportTest, NamesLineAndCauseOfEachError) {
       {"a.csv", "type,id,balance\nnote,1,48.50\n", ":2: balance: \"48.50\" is not an integer"},
       {"a.csv", "type,account\ncharacter,7.65612E+16\n",
        ":2: account: \"7.65612E+16\" is a number that a spreadsheet has rounded"},
+      {"a.csv", "type,account\ncharacter,7.65611979602879E+016\n", ":2: account: \"7.6561197"},
+      {"a.csv", "type,id,fields.text\nnote,1,1E+18\n", ":2: fields.text: \"1E+18\" is a number"},
+      {"a.tsv", "type\tid\tfields.text\nnote\t1\ta\\nb\nnote\t2\tc\n",
+       ":2: fields.text: the file has tabs"},
+      {"a.csv", "type,id,fields.text\nnote,1,a\\\\b\nnote,2,\\N\n",
+       ":2: fields.text: the file has tabs or"},
+      {"a.tsv", "type\tid\tfields.text\nnote\t1\t\"a\"\nnote\t2\t\\N\n",
+       ":2: the file has tabs and \\N"},
+      {"a.csv", "type;id;fields.weight\nnote;1;48.200\nnote;2;950\n",
+       ":2: fields.weight: the point in \"48.200\""},
       {"a.jsonl", R"({"type":"note","id":1,"balance":4.0})",
        ":1: balance: expected an integer, without quotes or a decimal point"},
       {"a.csv", "type,id\nnote,1\nnote,1\n", ":3: id: a.csv:2 is also the note \"1\""},

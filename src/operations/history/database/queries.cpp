@@ -100,6 +100,8 @@ std::uint64_t find_scan_end(Database& database, std::uint64_t first_sequence) {
   return end;
 }
 
+}  // namespace
+
 bool has_gap_between(Database& database, std::uint64_t cursor, std::uint64_t next_cursor) {
   return has_sequence_jumps(database) &&
          database
@@ -108,8 +110,6 @@ bool has_gap_between(Database& database, std::uint64_t cursor, std::uint64_t nex
              .bind(cursor, next_cursor)
              .step();
 }
-
-}  // namespace
 
 HistoryReader::HistoryReader(std::filesystem::path database_file)
     : database_file_(std::move(database_file)) {

@@ -100,6 +100,12 @@ struct ShardProgress {
   LogIndex movement_index{};  // As log_index, for movement.
 };
 
+class Database;
+
+// Returns whether the history has got a gap after the sequence `cursor`, up to `next_cursor`.
+[[nodiscard]] bool has_gap_between(Database& database, std::uint64_t cursor,
+                                   std::uint64_t next_cursor);
+
 // Optional queries of the present state, which has keys and objects that the database lacks.
 struct StateLookup {
   std::function<ObjectId(const std::string&)> find_key_owner;  // Returns 0 for a free key.

@@ -1,6 +1,7 @@
 #include "operations/history/database/stash_ledger.h"
 
 #include "protocol/codec/accounts.h"
+#include "protocol/game.pb.h"
 
 namespace nimbara::history {
 namespace {
@@ -16,6 +17,10 @@ ObjectId find_marked_source(Database& database, const ReturnMark& mark) {
 }
 
 }  // namespace
+
+bool is_stash_kind(std::uint32_t kind) {
+  return kind == proto::KIND_CONTAINER || kind == proto::KIND_PLAYER_VEHICLE;
+}
 
 StashLedger::StashLedger(Database& database)
     : database_(&database),

@@ -10,6 +10,8 @@ namespace nimbara::history {
 
 inline constexpr int max_stash_total_count = 20;
 
+[[nodiscard]] bool is_stash_kind(std::uint32_t kind);
+
 // Its state is the tables `stash_totals` and `stash_withdrawals`, which change in the caller's
 // transaction.
 class StashLedger {

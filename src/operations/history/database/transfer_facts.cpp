@@ -151,6 +151,14 @@ std::optional<std::uint64_t> find_later_transfer(Database& database,
   return std::nullopt;
 }
 
+bool has_later_addition(Database& database, ObjectId item, std::uint64_t sequence) {
+  Statement row = database.prepare(
+      "SELECT 1 FROM participants JOIN entries USING (sequence) WHERE object = ?1 AND "
+      "sequence > ?2 AND is_transfer AND iif(name IN ('transfer.cash', 'transfer.units', "
+      "'transfer.mint'), destination = ?1 AND (balance > 0 OR quantity > 0), item = ?1)");
+  return row.bind(item, sequence).step();
+}
+
 void annotate_entries(Database& database, std::span<Entry> entries, ObjectId player) {
   Statement returns = database.prepare(returns_query);
   Statement withdrawal =

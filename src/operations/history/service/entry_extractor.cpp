@@ -4,6 +4,7 @@
 
 #include "objects/dormant_group.h"
 #include "operations/history/database/container_search.h"
+#include "operations/history/database/stash_ledger.h"
 #include "operations/history/database/value_json.h"
 #include "protocol/codec/conversions.h"
 #include "protocol/game.pb.h"
@@ -55,8 +56,7 @@ bool is_player(const ObjectStore& store, ObjectId id) {
 }
 
 bool is_stash(const ObjectStore& store, ObjectId root) {
-  const std::uint32_t kind = get_kind(store, root);
-  return kind == proto::KIND_CONTAINER || kind == proto::KIND_PLAYER_VEHICLE;
+  return is_stash_kind(get_kind(store, root));
 }
 
 // Returns "" unless the message is a staff command that returns a transfer.

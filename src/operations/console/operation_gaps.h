@@ -1,0 +1,14 @@
+// Finds the applied actions that the console's database lacks, whose idempotency keys are lost.
+#pragma once
+
+#include "operations/console/endpoint.h"
+
+namespace nimbara::console {
+
+// For a database without an action: records a gap for the service character of each other database.
+void detect_former_databases(const Backend& backend);
+
+// Records the new gaps, and returns the unacknowledged ones.
+[[nodiscard]] std::vector<OperationGap> list_operation_gaps(const Backend& backend);
+
+}  // namespace nimbara::console
