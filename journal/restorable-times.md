@@ -28,7 +28,9 @@ once: a signal, the disk, the memory, and a refused change of the shard count.
 | An option that skips the history | An operator would need it only at the worst moment. |
 | Salvaging the intact pages of a history | SQLite has no library call for it, and an earlier copy with the increments is complete. |
 
-## Limit
+## Pruning and clocks
 
-Pruning still compares wall times. If the leader's clock and the backup's both step forward by more than `--keep`, it
-removes all chains but the last.
+A chain is obsolete only if it is old by two measures: the wall time, and the sum of the steps between the later files,
+each counted as at most a day. With the first alone, one wrong clock on a single machine removed all chains but the
+last. A long outage looks the same, so it now delays the pruning. `BackupFileTest.PruningCountsAStepOfEveryClockAsOneDay`
+shows it.

@@ -4,6 +4,7 @@
 
 #include <ranges>
 #include <span>
+#include <utility>
 
 #include "operations/history/database/time_text.h"
 #include "storage/files.h"
@@ -13,12 +14,31 @@ namespace {
 
 using Paths = std::set<storage::Path>;
 
+// A longer time between two files may be a step of every clock, which must not expire the backup.
+constexpr Duration max_counted_step = 24h;
+
 bool has_console(const BackupReader& file) {
   return file.has_block(&proto::BackupBlock::has_console);
 }
 
 void add_paths(std::span<const BackupReader> files, Paths& paths) {
   for (const BackupReader& file : files) paths.insert(file.get_path());
+}
+
+// Returns the last chain since whose full file the times of the files have advanced by `retention`,
+// or 0.
+std::size_t find_last_expired_chain(const std::vector<BackupChain>& chains,
+                                    std::int64_t end_time_us, Duration retention) {
+  std::int64_t age_us = 0;
+  for (std::size_t index = chains.size() - 1; index > 0; --index) {
+    for (const BackupReader& file : chains[index].files | std::views::reverse) {
+      const std::int64_t time_us = file.get_manifest().end_time_us();
+      age_us += std::clamp<std::int64_t>(std::exchange(end_time_us, time_us) - time_us, 0,
+                                         to_microseconds(max_counted_step));
+    }
+    if (age_us >= to_microseconds(retention)) return index;
+  }
+  return 0;
 }
 
 // Returns the last chain whose full file precedes every file that ends after `time_us`, or 0.
@@ -74,7 +94,8 @@ void prune_backups(storage::FileSystem& file_system, const storage::Path& direct
   const auto numbers = storage::list_numbered_files(file_system, directory, backup_extension);
   if (numbers.empty()) return;
   read_intact_chains(file_system, directory, {}, [&](const std::vector<BackupChain>& chains) {
-    const std::size_t index = find_first_retained_chain(chains, time_us);
+    const std::size_t index = std::min(find_first_retained_chain(chains, time_us),
+                                       find_last_expired_chain(chains, end_time_us, retention));
     const BackupReader& first_file = chains[index].files.front();
     if (first_file.get_manifest().end_time_us() > time_us ||
         first_file.get_path() ==

@@ -358,6 +358,13 @@ std::vector<console::Member> copy_console(storage::FileSystem& file_system,
                  source.string());
     return {};
   }
+  try {
+    history::Database(source, history::Database::Access::read).check_pages();
+  } catch (const history::DatabaseError& error) {
+    if (error.is_resource_error()) throw;
+    spdlog::warn("{}, so the new city has no staff members or idempotency keys", error.what());
+    return {};
+  }
   const storage::Path console_directory = console::get_console_directory(root);
   file_system.create_directory(console_directory);
   std::filesystem::permissions(console_directory, std::filesystem::perms::owner_all);

@@ -35,7 +35,8 @@ std::vector<std::size_t> number_components(const RowSet& set, const ImportPlan& 
   const boost::compressed_sparse_row_graph<> graph(boost::edges_are_sorted, edges.begin(),
                                                    edges.end(), set.rows.size());
   std::vector<std::size_t> components(set.rows.size());
-  boost::strong_components(graph, components.data());
+  boost::strong_components(graph, boost::make_iterator_property_map(
+                                      components.begin(), get(boost::vertex_index, graph)));
   return components;
 }
 

@@ -57,6 +57,19 @@ TEST_F(LostConsoleTest, DamagedDatabaseDoesNotReplaceTheLastCopy) {
   EXPECT_THAT(list_restored_names(), ElementsAre("ada", "sam"));
 }
 
+TEST_F(LostConsoleTest, RestoreFromReplicasOmitsADamagedDatabase) {
+  restore_backup();
+  damage_page(1);
+  std::filesystem::remove_all(get_path("new/console"));
+  std::filesystem::rename(get_path("console"), get_path("new/console"));
+
+  const CommandResult result =
+      commands.run_nimbara({"restore", "--from-replicas", get_path("new"), get_path("repaired")});
+
+  EXPECT_EQ(result.exit_code, 0) << result.output;
+  EXPECT_THAT(result.output, testing::HasSubstr("no staff members"));
+}
+
 TEST_F(LostConsoleTest, RestoreWarnsIfOnlyTheLastIncrementsLackTheDatabase) {
   EXPECT_THAT(restore_backup(), testing::Not(testing::HasSubstr("database is of")));
   std::filesystem::remove_all(get_path("console"));

@@ -109,6 +109,16 @@ TEST_F(BackupFileTest, PruningIgnoresAnEndTimeInTheFuture) {
   EXPECT_TRUE(exists(get_path(1)));
 }
 
+TEST_F(BackupFileTest, PruningCountsAStepOfEveryClockAsOneDay) {
+  write_directory();
+  write_file(8, true, 10'000);
+  prune_backups(file_system, directory.get_path(), to_time_us(10'000), 168h);
+  EXPECT_TRUE(exists(get_path(1)));
+  prune_backups(file_system, directory.get_path(), to_time_us(10'000), 26h);
+  EXPECT_THAT(storage::list_numbered_files(file_system, directory.get_path(), backup_extension),
+              testing::ElementsAre(4, 5, 6, 7, 8));
+}
+
 TEST_F(BackupFileTest, PruningBeforeANewFullFileKeepsTheNewestIntactOne) {
   write_directory();
   std::fstream(get_path(6)).seekp(20) << "damage";
