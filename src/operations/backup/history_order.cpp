@@ -141,7 +141,17 @@ OrderImporter::OrderImporter(std::span<const BackupReader> files, history::Histo
       last_read_sequence_(writer.get_last_sequence()),
       is_order_implied_(shards_.size() == 1 &&
                         writer.read_cursors()[{}].log_index >=
-                            LogIndex{full_manifest_.shards(0).start_index()}) {}
+                            LogIndex{full_manifest_.shards(0).start_index()}) {
+  std::map<ShardId, history::ShardCursor> cursors = writer.read_cursors();
+  for (ShardId shard{}; const auto& position : full_manifest_.shards()) {
+    if (cursors[shard].log_index < LogIndex{position.start_index()}) shards_in_gap_.insert(shard);
+    shard = get_successor(shard);
+  }
+}
+
+void OrderImporter::skip_sequences(std::uint64_t sequence) {
+  shards_in_gap_.empty() ? writer_.skip_sequences(sequence) : writer_.skip_lost_sequences(sequence);
+}
 
 bool OrderImporter::is_next_record(ShardId shard, LogIndex index) {
   const Shard& order = shards_[to_number(shard)];
@@ -157,7 +167,8 @@ void OrderImporter::write_entry(const history::Entry& entry) {
   const bool is_ordered = entry.log_index <= shard.ordered_index;
   if (!shard.rows.empty() && shard.rows.front().log_index == entry.log_index &&
       shard.rows.front().ordinal == entry.ordinal) {
-    writer_.skip_sequences(shard.rows.front().sequence - 1);
+    skip_sequences(shard.rows.front().sequence - 1);
+    shards_in_gap_.erase(entry.shard);
     shard.rows.pop_front();
   } else if (is_ordered && !entry.is_transfer) {
     // The original history had dropped the event before the export.
@@ -180,7 +191,8 @@ void OrderImporter::skip_original_sequences() {
   has_skipped_sequences_ = true;
   std::ranges::fill(shards_, Shard{.has_ended = true});
   // A city makes less than one entry per microsecond.
-  writer_.skip_sequences(history::to_time_us(WallTime::clock::now()));
+  skip_sequences(history::to_time_us(WallTime::clock::now()));
+  shards_in_gap_.clear();
 }
 
 void OrderImporter::read_next_file() {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 #include <span>
 
 #include "operations/backup/backup_file.h"
@@ -75,6 +76,7 @@ class OrderImporter {
     bool has_ended = false;
   };
 
+  void skip_sequences(std::uint64_t sequence);
   void read_next_file();
   void add_rows(const proto::BackupBlock::HistoryOrder& order);
   // Returns the shard with the lowest pending sequence, or null.
@@ -84,6 +86,8 @@ class OrderImporter {
   std::span<const BackupReader> unread_files_;
   history::HistoryWriter& writer_;
   std::vector<Shard> shards_;
+  // Their histories have a gap, and no saved sequence after it has been used yet.
+  std::set<ShardId> shards_in_gap_;
   std::uint64_t last_read_sequence_;
   bool is_order_implied_ = false;
   bool has_skipped_sequences_ = false;

@@ -394,7 +394,7 @@ RestoreResult write_repaired_data(storage::FileSystem& file_system, RepairedCut 
   history::Indexer indexer(file_system, history::get_history_directory(directory.get_root()),
                            unlimited_retention, state);
   // A city makes less than one entry per microsecond.
-  indexer.get_writer().skip_sequences(history::to_time_us(WallTime::clock::now()));
+  indexer.get_writer().skip_lost_sequences(history::to_time_us(WallTime::clock::now()));
   RestoreResult result;
   for (ShardId shard{}; proto::ShardState & repaired : cut.states) {
     result.latest_time_us =

@@ -68,7 +68,20 @@ TEST_F(RestoredIdentifierTest, EntriesKeepTheirSequences) {
   restore_backup();
 
   ASSERT_EQ(read_sequences("history").size(), 16);
+  EXPECT_FALSE(open_history("new/history").read_feed({0, {"*"}, 100}).has_gap);
   EXPECT_EQ(read_sequences("new/history"), read_sequences("history"));
+}
+
+// The backup has no copy of the history, so it lacks the entries before this full file.
+TEST_F(RestoredIdentifierTest, PageThatPassesLostEntriesHasAGap) {
+  index_records({0, 1, 0, 1, 0, 1});
+  write_file(/*is_full=*/false);
+  order.emplace(history::get_database_file(get_path("history")), first_log_id);
+  write_file(/*is_full=*/true);
+
+  restore_backup();
+
+  EXPECT_TRUE(open_history("new/history").read_feed({15, {"*"}, 100}).has_gap);
 }
 
 TEST_F(RestoredIdentifierTest, CutOmitsTheSequencesOfLaterRecords) {

@@ -180,6 +180,14 @@ void HistoryWriter::skip_sequences(std::uint64_t sequence) {
   last_sequence_ = std::max(last_sequence_, sequence);
 }
 
+// The jump is empty, because an earlier cursor stays valid.
+void HistoryWriter::skip_lost_sequences(std::uint64_t sequence) {
+  if (sequence <= last_sequence_) return;
+  begin_transaction();
+  last_sequence_ = sequence;
+  database_.prepare("INSERT INTO sequence_jumps VALUES (?1, ?1, TRUE)").run(sequence);
+}
+
 // A city makes less than one entry per microsecond.
 void HistoryWriter::add_sequence_jump(JumpCause cause) {
   begin_transaction();

@@ -47,6 +47,8 @@ class HistoryWriter {
   void prune_events(const Retention& retention);
   // Later entries get sequences above `sequence`.
   void skip_sequences(std::uint64_t sequence);
+  // The same, for sequences that may belong to the entries of a gap, so a page with them has_gap.
+  void skip_lost_sequences(std::uint64_t sequence);
   // Later entries get sequences above all that a lost history of the city can have issued.
   void add_sequence_jump(JumpCause cause);
   [[nodiscard]] std::uint64_t get_last_sequence() const { return last_sequence_; }
