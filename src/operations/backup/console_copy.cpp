@@ -99,6 +99,20 @@ void read_withdrawals(Database& database, std::int64_t previous_restore_id, Save
   }
 }
 
+AllowlistOperations query_allowlist_operations(Database& database) {
+  history::Statement rows = database.prepare(R"(
+    SELECT id, time_us, action, result IS 'OK' FROM operations
+    WHERE command = 'allowlist' AND coalesce(result, 'UNKNOWN') IN ('OK', 'UNKNOWN') ORDER BY id)");
+  AllowlistOperations operations;
+  for (proto::Action action; rows.step();) {
+    if (!action.ParseFromString(rows.get_bytes(2)) || action.target() == 0) continue;
+    operations[ObjectId{action.target()}] = {
+        rows.get_integer(0), rows.get_integer(1),
+        action.staff().allowlist().is_enabled() && rows.get_integer<bool>(3)};
+  }
+  return operations;
+}
+
 void read_ban_operations(Database& database, SavedAccess& access) {
   history::Statement rows = database.prepare(R"(
     SELECT id, time_us, action FROM operations
@@ -433,6 +447,7 @@ std::optional<SavedAccess> ConsoleImporter::read_access(const BackupReader& file
                                 read_service_account(copy) != read_console_account();
     read_withdrawals(copy, is_replacement ? 0 : restore_id, access);
     read_ban_operations(copy, access);
+    access.allowlist_operations = query_allowlist_operations(copy);
   } catch (const history::DatabaseError& error) {
     discard_copy();
     if (error.is_resource_error()) throw;
@@ -448,6 +463,12 @@ bool ConsoleImporter::has_operation(const BanOperation& operation) const {
                  .query_integer(fmt::format("SELECT count(*) FROM operations WHERE id = {} AND "
                                             "time_us = {} AND result != 'ROLLED_BACK'",
                                             operation.id, operation.time_us)) != 0;
+}
+
+AllowlistOperations ConsoleImporter::read_allowlist_operations() const {
+  if (!fs::exists(database_file_)) return {};
+  Database database(database_file_, Database::Access::create);
+  return query_allowlist_operations(database);
 }
 
 std::int64_t ConsoleImporter::read_previous_restore_id() const {

@@ -89,6 +89,14 @@ struct ScopeOperation {
 };
 using ScopeOperations = std::map<std::int64_t, ScopeOperation>;  // By id.
 
+struct AllowlistOperation {
+  std::int64_t id = 0;
+  std::int64_t time_us = 0;
+  bool is_confirmed_grant = false;
+  bool operator==(const AllowlistOperation&) const = default;
+};
+using AllowlistOperations = std::map<ObjectId, AllowlistOperation>;  // The latest of each target.
+
 struct SavedAccess {
   std::vector<console::Member> members;
   // The targets of the staff log's withdrawals since it diverged from the restored log. Some may
@@ -97,6 +105,7 @@ struct SavedAccess {
   std::set<ObjectId> allowlist_removals;
   std::map<ObjectId, std::set<BanOperation>> ban_operations;  // By target; also inherited ones.
   std::map<std::string, ScopeOperations> scope_operations;    // Likewise.
+  AllowlistOperations allowlist_operations;                   // Likewise.
 };
 
 // Creates the database, unless the backup has none.
@@ -122,6 +131,8 @@ class ConsoleImporter {
   [[nodiscard]] std::optional<SavedAccess> read_access(const BackupReader& file);
   // Returns whether the restored staff log has `operation`, and has not rolled it back.
   [[nodiscard]] bool has_operation(const BanOperation& operation) const;
+  // Returns those of the restored staff log.
+  [[nodiscard]] AllowlistOperations read_allowlist_operations() const;
 
  private:
   // Returns false if the added blocks are damaged, or continue a damaged copy.

@@ -113,6 +113,10 @@ std::optional<SavedAccess> read_staff_log(ConsoleImporter& importer, const Clust
     saved->revoked_member_names.merge(later->revoked_member_names);
     for (auto& [name, operations] : later->scope_operations)
       saved->scope_operations[name].merge(operations);
+    for (const auto& [target, operation] : later->allowlist_operations) {
+      AllowlistOperation& latest = saved->allowlist_operations[target];
+      if (operation.id > latest.id) latest = operation;
+    }
     saved->allowlist_removals.merge(later->allowlist_removals);
     for (auto& [target, operations] : later->ban_operations) {
       saved->ban_operations[target].merge(operations);
@@ -127,6 +131,15 @@ ObjectId find_command_target(const Authority& directory, const std::string& user
   const std::vector<ObjectId> characters =
       read_account(directory.get_state(), user_key.substr(account_key_prefix.size())).characters;
   return characters.empty() ? ObjectId{} : characters.front();
+}
+
+// Returns whether both staff logs end the allowlisting of `target` with the same grant. Then the
+// later cluster has had that grant, which matters for 0.3.0, whose removals leave no flag.
+bool has_inherited_grant(const AllowlistOperations& restored, const AllowlistOperations& later,
+                         ObjectId target) {
+  const auto entry = later.find(target);
+  return entry != later.end() && entry->second.is_confirmed_grant && restored.contains(target) &&
+         restored.at(target) == entry->second;
 }
 
 // Returns expiry_us, unless the staff log shows that this ban precedes the cut: the restored state
@@ -229,6 +242,7 @@ AccessRestrictions find_later_restrictions(ConsoleImporter importer,
     return time_us != 0 && time_us <= cut_time_us;
   };
   const std::vector<ClusterFiles> clusters = list_clusters(chains, cut);
+  const AllowlistOperations restored_operations = importer.read_allowlist_operations();
   for (const ClusterFiles& cluster : clusters) {
     const bool is_restored_cluster = &cluster == &clusters.front();
     const SavedAccess saved = is_restored_cluster
@@ -241,13 +255,16 @@ AccessRestrictions find_later_restrictions(ConsoleImporter importer,
     // The staff log names characters by id, and only the final state has all of them.
     const auto read_table = [&](const history::CityState& state) {
       const Authority& directory = state.get_shards().front().authority;
+      AccessTable table = read_access_table(state);
       for (const auto& [key, access] : restored) {
-        if (const ObjectId target = find_command_target(directory, key);
-            target != ObjectId{} && saved.allowlist_removals.contains(target)) {
+        const ObjectId target = find_command_target(directory, key);
+        const bool has_flag = table.contains(key) && table.at(key).is_removed_from_allowlist();
+        if ((target != ObjectId{} && saved.allowlist_removals.contains(target)) ||
+            (!has_flag &&
+             has_inherited_grant(restored_operations, saved.allowlist_operations, target))) {
           earlier->table[key].set_is_allowlisted(true);
         }
       }
-      AccessTable table = read_access_table(state);
       for (auto& [key, access] : table) {
         access.set_ban_expiry_wall_time_us(
             precedes_cut(access.ban_cut_time_us())

@@ -46,8 +46,10 @@ class RestoredAccessTest : public RestoreTest {
                            .action = action,
                            .result = console::success_result});
   }
-  void log_allowlist_removal() {
-    auto action = parse_text<proto::Action>("staff { allowlist {} }");
+  void log_allowlist_removal() { log_allowlist_command(/*is_enabled=*/false); }
+  void log_allowlist_command(bool is_enabled) {
+    proto::Action action;
+    action.mutable_staff()->mutable_allowlist()->set_is_enabled(is_enabled);
     action.set_target(initial_state.objects(1).id());
     log_operation("allowlist", {}, action);
   }
@@ -216,7 +218,29 @@ TEST_F(RestoredAccessTest, KeepsAnUnloggedRemovalBeforeTheFirstFileOfALaterClust
   EXPECT_THAT(restore_backup(format_time(2)), HasSubstr("Kept the later removal of account:ada"));
 }
 
-// Expected to fail: an account of release 0.3.0 lacks is_removed_from_allowlist.
+// An account of release 0.3.0 lacks is_removed_from_allowlist.
+TEST_F(RestoredAccessTest, KeepsAnUnloggedRemovalOfAnEarlierReleaseAfterALoggedGrant) {
+  log_allowlist_command(/*is_enabled=*/true);
+  switch_to_restored_cluster();
+  set_access("");
+  write_full_file(10);
+
+  EXPECT_THAT(restore_backup(format_time(2)), HasSubstr("Kept the later removal of account:ada"));
+}
+
+TEST_F(RestoredAccessTest, GrantThatALaterClusterHasRolledBackImpliesNoRemoval) {
+  log_allowlist_command(/*is_enabled=*/true);
+  switch_to_restored_cluster();
+  history::Database(console::get_database_file(get_path("console")),
+                    history::Database::Access::create)
+      .execute("UPDATE operations SET result = 'ROLLED_BACK' WHERE command = 'allowlist'");
+  set_access("");
+  write_full_file(10);
+
+  EXPECT_THAT(restore_backup(format_time(2)), Not(HasSubstr("Kept the later")));
+}
+
+// Expected to fail: without a logged grant, the files equal those of a cluster from an earlier cut.
 TEST_F(RestoredAccessTest, KnownDefectLosesAnUnloggedRemovalOfAnEarlierRelease) {
   switch_to_restored_cluster();
   set_access("");
