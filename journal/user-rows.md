@@ -44,6 +44,6 @@ was down. So each leader also visits the account keys once, and completes the ro
 
 - Bans, unbans, the allowlist and `undelete` wait while shard 0 is down. `kick` does not, and nobody can log in then.
 - A stored user's row needs the districts of all of its characters once, and one record.
-- Each new leader of shard 0 lists the account keys in one step, 2 s after its start. Not measured.
+- In a world with several characters per user, each new leader of shard 0 lists the account keys in one step, 2 s after its start. Not measured.
 - A new user's first login takes one more round trip to shard 0.
 - Shard 0 keeps a row in memory for each user that has logged in. Its size was not measured.

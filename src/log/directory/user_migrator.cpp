@@ -16,8 +16,12 @@ constexpr int max_slice_user_count = 16;
 
 UserMigrator::UserMigrator(const Authority& authority, UserDirectory& users, Instant now)
     : authority_(authority), users_(users), slice_time_(now + start_delay) {
-  if (ShardId{authority.get_metadata().definition->shard()} != directory_shard)
+  const proto::WorldDefinition& definition = *authority.get_metadata().definition;
+  // The pass starts with a copy of every account's id, which other worlds need not wait for.
+  if (ShardId{definition.shard()} != directory_shard ||
+      definition.player_limits().max_character_count() <= 1) {
     slice_time_ = Instant::max();
+  }
 }
 
 Instant UserMigrator::poll(Instant now) {
