@@ -30,7 +30,7 @@ std::int64_t submit_action(Backend& backend, const ApiRequest& request,
   }
   Operation operation = request.make_operation();
   set_action(operation);
-  if (!backend.operations.has_action()) {
+  if (operation.idempotency_key && !backend.operations.has_action_key()) {
     backend.city.require_current_shard({});
     detect_former_databases(backend);
   }

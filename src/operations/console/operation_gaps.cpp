@@ -20,13 +20,14 @@ void detect_former_databases(const Backend& backend) {
         last_sequences[actor] = std::max<std::uint64_t>(state.get_last_action_sequence(actor), 1);
     }
   });
-  for (const auto& [actor, sequence] : last_sequences)
-    backend.operations.detect_gap(actor, sequence);
+  for (const auto& [actor, sequence] : last_sequences) {
+    if (!backend.operations.has_actor(actor)) backend.operations.detect_gap(actor, sequence);
+  }
 }
 
 // The sender finds a gap only at its next action.
 std::vector<OperationGap> list_operation_gaps(const Backend& backend) {
-  if (!backend.operations.has_action()) detect_former_databases(backend);
+  if (!backend.operations.has_action_key()) detect_former_databases(backend);
   const ObjectId actor = backend.city.find_account(backend.operations.get_service_account());
   if (actor != ObjectId{}) {
     std::uint64_t last_sequence = 0;

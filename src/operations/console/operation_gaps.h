@@ -5,7 +5,8 @@
 
 namespace nimbara::console {
 
-// For a database without an action: records a gap for the service character of each other database.
+// For a database that has yet to accept a key: records one gap for the service character of each
+// other database.
 void detect_former_databases(const Backend& backend);
 
 // Records the new gaps, and returns the unacknowledged ones.

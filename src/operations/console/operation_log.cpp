@@ -148,10 +148,15 @@ std::vector<Operation> OperationLog::list_operations(std::int64_t before_id, std
                            limit);
 }
 
-bool OperationLog::has_action() {
+bool OperationLog::has_action_key() {
   const std::lock_guard lock(mutex_);
-  return !select_operations("actor != 0 AND result IS NOT 'ROLLED_BACK' ORDER BY id DESC LIMIT 1")
+  return !select_operations("actor != 0 AND idempotency_key IS NOT NULL ORDER BY id DESC LIMIT 1")
               .empty();
+}
+
+bool OperationLog::has_actor(ObjectId actor) {
+  const std::lock_guard lock(mutex_);
+  return !select_operations("actor = ? AND result IS NOT 'ROLLED_BACK' LIMIT 1", actor).empty();
 }
 
 // The gap's row has `last_sequence`, so that it is recorded once.

@@ -80,8 +80,10 @@ class OperationLog {
   [[nodiscard]] std::vector<Operation> list_operations(std::int64_t before_id, std::size_t limit,
                                                        const std::string& command);
 
-  // Returns whether an operation has sent an action, or has recorded a gap.
-  [[nodiscard]] bool has_action();
+  // Returns whether an action has an idempotency key.
+  [[nodiscard]] bool has_action_key();
+  // Returns whether an action or a gap of `actor` is recorded.
+  [[nodiscard]] bool has_actor(ObjectId actor);
   // Records a gap if `actor` has used sequences up to `last_sequence` that no operation has.
   void detect_gap(ObjectId actor, std::uint64_t last_sequence);
   // Returns the gaps without a successful `acknowledge` operation, oldest first.

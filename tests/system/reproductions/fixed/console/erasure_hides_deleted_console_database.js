@@ -1,0 +1,21 @@
+// The console's database is deleted, and the new one's first action is that of an erasure. A repeated order then applied again.
+// --control omits the erasure.
+import assert from "node:assert/strict";
+import fs from "node:fs";
+import { Cluster, IS_CONTROL, expectEqual, waitUntil } from "../../harness/index.js";
+
+const cluster = await Cluster.start({ hasConsole: true });
+const [ada] = await cluster.connectClients("ada", "bob");
+const sendOrder = () => cluster.callApi("mint", { account: "ada", amount: 100, reason: "Order 1" }, { "Idempotency-Key": "order-1" });
+await cluster.waitForHistory(ada);
+assert.equal((await sendOrder()).status, 200);
+await cluster.stopProcesses("console", "SIGTERM");
+for (const suffix of ["", "-wal", "-shm"]) fs.rmSync(`${cluster.directory}/console/console.sqlite${suffix}`, { force: true });
+fs.rmSync(`${cluster.directory}/console/local.json`, { force: true });
+cluster.startProcesses("console");
+// A request of `status` would find the gap.
+const isServed = (name, values) => cluster.callApi(name, values).then(({ status }) => status === 200, () => false);
+await waitUntil("the console answers", () => isServed("object?object=bob"));
+if (!IS_CONTROL) await waitUntil("bob is erased", () => isServed("erase", { account: "bob" }));
+
+expectEqual("the status of the repeated order", (await sendOrder()).status, 503);
