@@ -13,5 +13,4 @@ the destination's feed has passed its import, or until its cell's subscription e
 **Cost.** The first call near a border takes a second round trip. Calls within 256 m of a
 [silent district](stale-border-door.md) wait even if the node has the cells.
 
-**Limit.** A node doesn't subscribe to distant shards, so an object that one of them teleports into the radius
-appears with its import.
+An object from a distant shard was [a later fix](find-nearby-omits-distant-arrival.md).

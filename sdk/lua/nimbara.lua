@@ -324,7 +324,7 @@ function nimbara.claim_key(object, key) end
 
 ---Returns the visible objects within `radius`, nearest first and without `origin`.
 ---Objects of other nodes are as of their last saved step; read `object` for an exact decision. The
----first call in an area waits for two round trips to each district within 256 m, and every call waits
+---first call in an area waits for two round trips to every district, and every call waits
 ---while one of them is silent.
 ---@param origin Object|Position
 ---@param radius number In metres, at most 128.

@@ -84,7 +84,10 @@ std::optional<std::string> make_index_key(const proto::IndexSchema& schema, cons
 }
 
 std::optional<std::string> make_query_key(const proto::IndexQuery& query, const Object& object) {
-  if (query.has_schema()) return make_index_key(query.schema(), object);
+  if (query.has_schema()) {
+    return is_service_character(*object.data) ? std::nullopt
+                                              : make_index_key(query.schema(), object);
+  }
   if (!std::ranges::binary_search(list_online_channels(object), query.online_channel()))
     return std::nullopt;
   return make_online_key(object.id);

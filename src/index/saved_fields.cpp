@@ -40,7 +40,14 @@ std::string_view read_type_name(const proto::ObjectData& data) {
   return find_field(data.public_state(), proto::PublicState::kTypeNameFieldNumber);
 }
 
+bool is_service_character(const proto::ObjectData& data) {
+  if (data.kind() != proto::KIND_PLAYER_CHARACTER) return false;
+  proto::ControllerState state;
+  return state.ParseFromString(data.controller_state()) && state.access().is_service();
+}
+
 bool read_is_initialized(const proto::ObjectData& data) {
+  if (is_service_character(data)) return true;
   const std::string_view bytes =
       find_field(data.server_state(), proto::ServerState::kScriptFieldNumber);
   proto::ScriptState state;

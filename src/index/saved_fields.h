@@ -10,7 +10,9 @@ namespace nimbara {
 // As game::get_type_name. The result refers to `data`.
 [[nodiscard]] std::string_view read_type_name(const proto::ObjectData& data);
 
-// As ScriptState.is_initialized.
+// Queries omit a service character, and no on_create runs for it.
+[[nodiscard]] bool is_service_character(const proto::ObjectData& data);
+// Returns whether the object has run its on_create, or never runs one.
 [[nodiscard]] bool read_is_initialized(const proto::ObjectData& data);
 
 // Returns the value that a script reads once the object is awake, unless it needs a migration.

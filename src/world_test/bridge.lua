@@ -10,8 +10,43 @@ local operations = {
   set_field = function(object, name, value) object.fields[name] = value end,
 }
 
+-- An action's result has at most 8 KiB, so the test assembles a larger one from events.
+local MAX_PART_BYTE_COUNT = 7000
+
+-- Returns at least the size of the serialized value.
+local function estimate_size(value)
+  if type(value) == "string" then return #value + 10 end
+  local byte_count = 16
+  if type(value) == "table" then
+    for key, element in pairs(value) do byte_count = byte_count + estimate_size(key) + estimate_size(element) end
+  end
+  return byte_count
+end
+
+-- Each event has elements of the table at `path`, as pairs of a key and a value.
+local function emit_parts(actor, path, value)
+  local elements, byte_count = {}, 0
+  local function emit_elements()
+    nimbara.emit_event("nimbara_test_part", {path = path, elements = elements}, {character = actor})
+    elements, byte_count = {}, 0
+  end
+  for key, element in pairs(value) do
+    local element_byte_count = estimate_size({key, element})
+    if element_byte_count > MAX_PART_BYTE_COUNT and type(element) == "table" then
+      local element_path = {table.unpack(path)}
+      table.insert(element_path, key)
+      emit_parts(actor, element_path, element)
+    else
+      if byte_count + element_byte_count > MAX_PART_BYTE_COUNT then emit_elements() end
+      table.insert(elements, {key, element})
+      byte_count = byte_count + element_byte_count
+    end
+  end
+  emit_elements()
+end
+
 -- A sent sequence has no gaps, so each argument and result is a sequence of at most one value.
-nimbara.define_action("nimbara_test_bridge", function(_, request)
+nimbara.define_action("nimbara_test_bridge", function(actor, request)
   -- An item is accessible once the handler has read the top of its holders.
   for _, root in ipairs(request.roots) do local _ = root.is_accessible end
   local arguments = {}
@@ -24,5 +59,7 @@ nimbara.define_action("nimbara_test_bridge", function(_, request)
   end
   local results = {}
   for index = 2, outcome.n do results[index - 1] = {outcome[index]} end
-  return {results = results}
+  if estimate_size(results) <= MAX_PART_BYTE_COUNT then return {results = results} end
+  emit_parts(actor, {"results"}, results)
+  return {has_parts = true}
 end, {is_privileged = true, allows_restrained_actor = true})

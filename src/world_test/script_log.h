@@ -13,6 +13,7 @@ class ScriptLog final : public spdlog::sinks::base_sink<spdlog::details::null_mu
   ScriptLog() {
     const spdlog::sink_ptr unowned_sink(spdlog::sink_ptr(), this);
     spdlog::set_default_logger(std::make_shared<spdlog::logger>("test", unowned_sink));
+    spdlog::default_logger()->set_level(spdlog::level::trace);
   }
   ~ScriptLog() override { spdlog::set_default_logger(previous_logger_); }
 
@@ -24,7 +25,8 @@ class ScriptLog final : public spdlog::sinks::base_sink<spdlog::details::null_mu
     constexpr std::string_view marker = "[script] ";
     const std::string_view text(message.payload.data(), message.payload.size());
     if (!text.starts_with(marker)) return;
-    (message.level >= spdlog::level::warn ? errors : printed_lines)
+    // The errors beyond a node's rate limit have the level `trace`.
+    (message.level == spdlog::level::info ? printed_lines : errors)
         .emplace_back(text.substr(marker.size()));
   }
   void flush_() override {}

@@ -50,6 +50,21 @@ end
 
 -- The script API.
 
+-- Adds the parts that bridge.lua has emitted to `detail`.
+local function assemble_parts(detail)
+  settle_city()
+  for _, event in ipairs(engine.take_events(service_character)) do
+    if event.name == "nimbara_test_part" then
+      local parent = detail
+      for _, key in ipairs(event.payload.path) do
+        parent[key] = parent[key] or {}
+        parent = parent[key]
+      end
+      for _, element in ipairs(event.payload.elements) do parent[element[1]] = element[2] end
+    end
+  end
+end
+
 local function call_bridge(operation, ...)
   service_character = service_character or engine.log_in("nimbara_test", nil, "service")
   local request = {operation = operation, arguments = {}, roots = {}}
@@ -62,6 +77,7 @@ local function call_bridge(operation, ...)
   local result = perform_action(service_character, {script = {name = "nimbara_test_bridge", arguments = request}})
   if result.code ~= "ok" then raise_failure("the call ended with %s", result.code) end
   if result.detail.error then raise_failure("%s", result.detail.error) end
+  if result.detail.has_parts then assemble_parts(result.detail) end
   local results = {}
   for index, element in ipairs(result.detail.results) do results[index] = element[1] end
   return table.unpack(results, 1, #result.detail.results)

@@ -16,6 +16,8 @@ void apply_payload(Transaction& transaction, const proto::Message& message,
               (payload.has_health_change() && has_health(get_kind(transaction.get_actor()))) ||
               get_kind(transaction.get_actor()) == proto::KIND_PLAYER_CHARACTER,
           proto::RESULT_WRONG_KIND);
+  require(payload.has_staff() || can_receive_items(transaction.get_actor(), message),
+          proto::RESULT_WRONG_KIND);
   require(payload.has_staff() || !must_return_goods(transaction.get_actor(), message),
           proto::RESULT_UNKNOWN_TARGET);
   if (payload.staff().has_result()) {
@@ -38,6 +40,10 @@ void apply_payload(Transaction& transaction, const proto::Message& message,
 }
 
 }  // namespace
+
+bool can_receive_items(const Object& target, const proto::Message& message) {
+  return message.items().empty() || message.is_returned() || holds_items(get_kind(target));
+}
 
 void receive_message(Transaction& transaction, MessageId id, std::span<const Vector3> path) {
   const std::shared_ptr<const proto::Message> message =

@@ -194,6 +194,14 @@ std::optional<Sections> plan_relocation(const Content& content, const Object& ob
 }  // namespace
 
 bool are_equal(const proto::Value& left, const proto::Value& right) {
+  const auto are_fields_equal = [](const proto::Field& first, const proto::Field& second) {
+    return first.name() == second.name() && are_equal(first.value(), second.value());
+  };
+  // World files give `{}` as an empty table, and Lua as an empty list.
+  if ((left.has_list() || left.has_table()) && (right.has_list() || right.has_table())) {
+    return std::ranges::equal(left.list().elements(), right.list().elements(), are_equal) &&
+           std::ranges::equal(left.table().fields(), right.table().fields(), are_fields_equal);
+  }
   return left.SerializeAsString() == right.SerializeAsString();
 }
 

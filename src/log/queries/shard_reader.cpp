@@ -54,13 +54,16 @@ proto::ShardPage ShardReader::read_key_owner(const std::string& key) const {
 proto::IndexPage ShardReader::read_entries(const proto::IndexQuery& query,
                                            const PagedMap& keys) const {
   PageBuilder builder(query);
-  keys.visit_keys(
-      query.start_key(), query.end_key(), query.is_descending(), [&](const std::string& key) {
-        const Object& object = authority_.get_store().get(read_key_id(key));
-        if (query.has_schema() && query.awaits_creation() && !read_is_initialized(*object.data))
-          return true;
-        return builder.add_entry([&] { return make_index_entry(query, key, object); });
-      });
+  keys.visit_keys(query.start_key(), query.end_key(), query.is_descending(),
+                  [&](const std::string& key) {
+                    const Object& object = authority_.get_store().get(read_key_id(key));
+                    if (query.has_schema() &&
+                        (is_service_character(*object.data) ||
+                         (query.awaits_creation() && !read_is_initialized(*object.data)))) {
+                      return true;
+                    }
+                    return builder.add_entry([&] { return make_index_entry(query, key, object); });
+                  });
   return builder.take_page();
 }
 
@@ -76,7 +79,7 @@ void ShardReader::merge_loans(const proto::IndexQuery& query, proto::ShardPage& 
           *reply.add_loan_entries()->mutable_entry() = std::move(*entry);
         continue;
       }
-      std::optional<std::string> key = make_index_key(query.schema(), root);
+      std::optional<std::string> key = make_query_key(query, root);
       if (key && key->starts_with(outdated_key_prefix)) reply.set_is_ready(false);
       if (key && is_in_range(query, *key))
         loan_entries.push_back(make_index_entry(query, std::move(*key), root));

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "game/actions/doors.h"
+#include "game/actions/messages.h"
 #include "game/actions/privileged_actions.h"
 #include "game/items/goods.h"
 #include "game/items/stacks.h"
@@ -63,7 +64,7 @@ int transfer_item(lua_State* state, Invocation& invocation) {
   const std::int64_t quantity = read_quantity(state, 4, game::get_unit_count(item));
   game::require(source != destination, proto::RESULT_MALFORMED);
   const proto::Kind kind = game::get_kind(transaction.get_object(destination));
-  game::require(!game::is_npc(kind) && kind != proto::KIND_DOOR, proto::RESULT_WRONG_KIND);
+  game::require(game::holds_items(kind), proto::RESULT_WRONG_KIND);
   charge_for_contents(state, transaction.get_store(), destination);
   push_object(state, game::transfer_units(transaction, item.id, quantity, source, destination));
   return 1;

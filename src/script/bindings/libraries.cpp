@@ -22,7 +22,9 @@ constexpr std::string_view sort_source = R"(
 local table = table
 function table.sort(list, is_less)
   is_less = is_less or function(left, right) return left < right end
-  local count, width, source, target = #list, 1, list, {}
+  local count, width, target = #list, 1, {}
+  if count < 2 then return end
+  local source = table.move(list, 1, count, 1, {}) -- An error of is_less leaves `list` unchanged.
   while width < count do
     for first = 1, count, 2 * width do
       local left, right = first, first + width
@@ -38,7 +40,7 @@ function table.sort(list, is_less)
     end
     width, source, target = 2 * width, target, source
   end
-  if source ~= list then table.move(source, 1, count, 1, list) end
+  table.move(source, 1, count, 1, list)
 end)";
 
 std::int64_t get_no_cost(lua_State* /*state*/) { return 0; }

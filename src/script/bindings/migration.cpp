@@ -7,6 +7,7 @@
 
 #include "game/transaction/custom_fields.h"
 #include "game/transaction/objects.h"
+#include "index/saved_fields.h"
 #include "script/bindings/invocation.h"
 #include "script/bindings/value_checks.h"
 #include "script/bindings/values.h"
@@ -91,6 +92,13 @@ void call_migration(lua_State* state, const Handler& migration,
   // A value that equals the first default is not saved, but a migration reads it like any other.
   for (const VersionedField& field : fields) {
     if (!field.is_in_version(migration.version - 1)) continue;
+    // After another migration to the same version, the name belongs to the field's successor.
+    const auto is_successor = [&](const VersionedField& other) {
+      return &other != &field && other.definition.name() == field.definition.name() &&
+             other.is_in_version(migration.version);
+    };
+    if (previous_version == migration.version && std::ranges::any_of(fields, is_successor))
+      continue;
     const bool was_left_nil = field.first_version < previous_version;
     insert_value(state, field.definition.name(),
                  was_left_nil && field.definition.has_changed_default()
@@ -187,7 +195,9 @@ void run_migration_step(lua_State* state, game::Transaction& transaction, Object
   auto migration = std::ranges::upper_bound(migrations, version, {}, &Handler::version);
   version = get_next_version(type, version);
   // Without a migration the saved fields stay as they are, also those that the type has lost.
-  if (migration == migrations.end() || migration->version > version)
+  // A migration may rely on on_create, which a service character has not run.
+  if (migration == migrations.end() || migration->version > version ||
+      (is_service_character(*object.data) && game::collect_saved_fields(*object.data).empty()))
     return transaction.set_state_version(id, version);
 
   lua_newtable(state);

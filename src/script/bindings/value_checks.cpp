@@ -13,6 +13,7 @@ bool is_utf8(std::string_view text) {
 }
 
 bool is_acceptable(const proto::Value& value, int depth) {
+  if (depth == 0 && value.ByteSizeLong() > max_value_byte_count) return false;
   if (!value.has_list() && !value.has_table()) return std::isfinite(value.number());
   const auto is_element_acceptable = [&](const proto::Value& element) {
     return is_acceptable(element, depth + 1);

@@ -1,3 +1,3 @@
 nimbara_add_library(script_runtime nimbara_core nimbara_game_actions nimbara_game_items
-  nimbara_game_space nimbara_game_transaction nimbara_protocol nimbara_script_bindings
+  nimbara_game_space nimbara_game_transaction nimbara_index nimbara_protocol nimbara_script_bindings
   nimbara_script_sandbox)

@@ -18,8 +18,8 @@ constexpr std::size_t max_element_byte_count = 128;
 // Limits the size of the server section. The rest of the reserve is for poses and logins.
 constexpr std::size_t max_queueing_byte_count =
     game::max_unreserved_byte_count + game::presence_reserve_byte_count / 4;
-// The instance of a saved pose that represents a logout. It has no zones.
-constexpr InstanceId offline_instance{UINT32_MAX};
+// Represents a logout. An area excludes its maximum edges, so no zone has this position.
+constexpr Pose offline_pose{InstanceId{UINT32_MAX}, {INT32_MAX, INT32_MAX, 0}};
 
 // Both ranges are ascending.
 std::vector<std::string> subtract_zones(const auto& zones, const auto& excluded_zones) {
@@ -214,7 +214,7 @@ PresenceUpdate PresenceRules::update_state(const Object& character,
     update.has_changed = true;
   }
   const bool is_online = character.layers != 0;
-  const Pose pose = is_online ? character.pose : Pose{.instance = offline_instance};
+  const Pose pose = is_online ? character.pose : offline_pose;
   // A later definition may have other zones.
   const bool are_zones_known = !is_online || get_required_version(state) <= definition_version_;
   const Presence presence{are_zones_known && poses.empty()

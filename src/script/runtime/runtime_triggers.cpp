@@ -8,6 +8,7 @@
 #include "game/items/stacks.h"
 #include "game/transaction/events.h"
 #include "game/transaction/objects.h"
+#include "index/saved_fields.h"
 #include "script/bindings/api.h"
 #include "script/bindings/message_calls.h"
 #include "script/bindings/timers.h"
@@ -28,7 +29,8 @@ void replace_timer(game::Transaction& transaction, const Timer& timer,
 
 bool Runtime::needs_initialization(const Object& root, const proto::ScriptState& state) const {
   return !state.is_initialized() && handlers_.has_any(HandlerType::create) &&
-         !handlers_.find(HandlerType::create, game::get_type_name(root)).empty();
+         !handlers_.find(HandlerType::create, game::get_type_name(root)).empty() &&
+         !is_service_character(*root.data);
 }
 
 Outcome Runtime::run_initialization(game::Transaction& transaction, Host& host) {
@@ -100,7 +102,8 @@ Outcome Runtime::run_message(game::Transaction& transaction, Host& host,
     transaction.consume_message(id, /*is_refused=*/false);
     return run_call(transaction, host, std::move(call));
   }
-  if (game::must_return_goods(transaction.get_actor(), message)) {
+  if (game::must_return_goods(transaction.get_actor(), message) ||
+      !game::can_receive_items(transaction.get_actor(), message)) {
     game::receive_message(transaction, id, /*path=*/{});
     return {};
   }

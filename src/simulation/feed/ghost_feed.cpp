@@ -5,6 +5,7 @@
 #include "game/transaction/constants.h"
 #include "objects/group_extent.h"
 #include "protocol/codec/districts.h"
+#include "protocol/codec/partition_map.h"
 
 namespace nimbara::simulation {
 namespace {
@@ -102,14 +103,17 @@ bool GhostFeed::request_door_topics(InstanceId instance, const Rectangle& area,
 }
 
 bool GhostFeed::request_ghosts(const Cell& fine_cell, Instant now, bool includes_new_placements) {
-  constexpr std::int32_t max_offset = (1 << fine_cell_shift) - 1;
-  const std::int32_t x = fine_cell.x << fine_cell_shift;
-  const std::int32_t y = fine_cell.y << fine_cell_shift;
-  const bool is_ready =
-      request_topic({proto::LAYER_FINE, fine_cell}, {x, y, x + max_offset, y + max_offset},
-                    district_margin, now, includes_new_placements);
+  const bool is_ready = request_topic({proto::LAYER_FINE, fine_cell}, whole_area,
+                                      /*shard_margin=*/0, now, includes_new_placements);
   if (!is_ready) send_requests();
   return is_ready;
+}
+
+bool GhostFeed::confirm_own_feed(Instant time, Instant now) {
+  if (own_feed_.get_confirmed_time() >= time) return true;
+  own_feed_.request_confirmation(time, now);
+  send_requests();
+  return false;
 }
 
 void GhostFeed::flush_subscriptions(Instant now) {
@@ -210,10 +214,7 @@ bool GhostFeed::request_topic(const Topic& topic, const Rectangle& area, std::in
     std::ranges::for_each(find_nearby_districts(neighbours_.get_layout(), area, shard_margin),
                           request_from_shard);
   }
-  if (includes_new_placements) {
-    request_from_shard(directory_shard);
-    snapshot_time = std::max(snapshot_time, definition_time_);
-  }
+  if (includes_new_placements) snapshot_time = std::max(snapshot_time, definition_time_);
   if (snapshot_time == Instant::max()) return false;
   if (neighbours.empty() && !includes_new_placements) return true;
   const auto confirm_feed = [&](ShardFeed& feed) {

@@ -15,7 +15,7 @@ namespace nimbara::simulation {
 // crossing group only if the destination has imported it, so a cell is complete once each of its
 // shards has answered a probe that follows the snapshots.
 //
-// It dials a neighbouring shard only while it reads a cell near that shard's district.
+// It dials another shard only while it reads doors near that shard's district, or any cell.
 class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
  public:
   GhostFeed(Environment& environment, LogLink& link);
@@ -29,10 +29,12 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
   // Returns whether get_doors has every door that can block the line from `pose` to `end`.
   // Otherwise it subscribes to them at once.
   [[nodiscard]] bool load_doors(const Pose& pose, Vector3 end);
-  // Keeps the visible roots of `fine_cell` subscribed for some seconds. Returns whether get_ghosts
-  // has them. With `includes_new_placements` it also waits for the placements of the latest
-  // definition, which shard 0 creates wherever they are.
+  // Keeps the visible roots of `fine_cell` subscribed for some seconds, in every shard, since any
+  // may have sent one there. Returns whether get_ghosts has them. With `includes_new_placements` it
+  // also waits for the placements of the latest definition.
   bool request_ghosts(const Cell& fine_cell, Instant now, bool includes_new_placements = false);
+  // Returns whether get_ghosts has everything that the node's own shard had saved at `time`.
+  bool confirm_own_feed(Instant time, Instant now);
   // Sends the new subscriptions, and ends those that were not requested recently.
   void flush_subscriptions(Instant now);
 

@@ -94,6 +94,7 @@ void Partition::adopt_objects(std::vector<Object> objects, Slot covered_slot, Mo
     movement_.adopt_root(root, is_advanced ? advanced_slot : skipped_slot, is_advanced);
     planner_.adopt_root(root);
     refresh_scripts(root, CreationGate::Cause::adoption);
+    scripts_.examine_wake(root);
     scripts_.adopt_root(id);
     script_costs_.update_cost(id);
     if (auto move = moves.extract(id)) inputs_.handle_input(move.mapped());
@@ -131,6 +132,7 @@ bool Partition::handle_target_reply(const proto::TargetReply& reply) {
 }
 
 void Partition::handle_message(const proto::Message& message) {
+  scripts_.get_jobs().end_maintenance(ObjectId{message.target()});
   if (message.has_loan()) {
     loans_.receive_loan(message);
     resume_unlocked_roots();
@@ -363,6 +365,7 @@ void Partition::seal_groups(std::span<const ObjectId> root_ids) {
 void Partition::remove_root(ObjectId id) {
   if (writer_.get_creation_gate().is_edit_work(id) || fields_.is_visibly_outdated(store_.get(id)))
     ++context_.outdated_departure_count;
+  writer_.record_departure(store_.get(id));
   std::vector<ObjectId> contents = store_.collect_contents(id);
   std::ranges::reverse(contents);
   for (const ObjectId held_id : contents) store_.erase(held_id);

@@ -67,6 +67,7 @@ bool JobRunner::is_blocked(JobType type, ObjectId root) {
 void JobRunner::release_root(ObjectId root) {
   for (Jobs& jobs : jobs_) jobs.erase(root);
   background_jobs_.release_root(root);
+  maintained_ids_.erase(root);
   costs_.remove_root(root);
 }
 
@@ -167,6 +168,9 @@ JobResult JobRunner::run_job(ScriptJob& job, const Handler& handler, const Commi
     job.record_failed_commit();
     parties.clear();
     result = run_rule();
+  }
+  for (const ObjectId party : outcome.parties) {
+    if (party != root) end_maintenance(party);
   }
   if (result == JobResult::waiting) job.start_waiting(std::move(outcome.parties));
   if (result == JobResult::failed && outcome.kept_call)

@@ -63,6 +63,14 @@ class JobRunner {
     return parties_.is_reserved(roots, job_count + 1, context_.environment.get_time());
   }
 
+  // An offline character that may have woken only for its migration or its on_create. Its timers
+  // wait until end_maintenance, which any other handler that reads it calls.
+  void start_maintenance(ObjectId character) { maintained_ids_.insert(character); }
+  void end_maintenance(ObjectId id) {
+    if (maintained_ids_.erase(id) > 0) due_ids_.insert(id);
+  }
+  [[nodiscard]] bool is_in_maintenance(ObjectId id) const { return maintained_ids_.contains(id); }
+
   // After a burst of slow handlers, further ones wait for the next poll. The node would otherwise
   // miss its heartbeats, and its successor would run the same unsaved handlers.
   [[nodiscard]] bool must_yield() const { return get_remaining_burst_time() <= Duration{}; }
@@ -97,6 +105,7 @@ class JobRunner {
   FieldUpdater& fields_;
   RetrySchedule& retries_;
   std::set<ObjectId>& due_ids_;
+  HashSet<ObjectId> maintained_ids_;
   PartyIndex parties_;
   std::array<Jobs, 2> jobs_;  // By JobType.
   BackgroundJobs background_jobs_{context_, writer_, parties_, due_ids_};

@@ -209,7 +209,25 @@ bool ScriptJob::are_ghosts_ready(const GhostRequest& request) {
       if (!context_.ghost_feed.request_ghosts(cell, now, includes_new_placements)) is_ready = false;
     }
   }
-  return is_ready;
+  return is_ready && are_departures_reported(request);
+}
+
+bool ScriptJob::are_departures_reported(const GhostRequest& request) {
+  const Instant now = context_.environment.get_time();
+  const auto is_near = [&](const Pose& pose) {
+    return pose.instance == request.center.instance &&
+           get_distance(pose.position, request.center.position) <= request.radius + 1.0;
+  };
+  DepartureList& departures = writer_.get_departures();
+  departures.handle_saved(context_.outbox.get_saved_sequence(), now);
+  return std::ranges::all_of(departures.get_entries(), [&](const DepartureList::Entry& entry) {
+    const Object* ghost = context_.ghost_feed.get_ghosts().find(entry.id);
+    if (entry.job_count >= number_ ||
+        !(is_near(entry.pose) || (ghost != nullptr && is_near(ghost->pose)))) {
+      return true;
+    }
+    return entry.save_time && context_.ghost_feed.confirm_own_feed(*entry.save_time, now);
+  });
 }
 
 bool ScriptJob::is_waiting_for_condition() const {

@@ -108,6 +108,7 @@ class ScriptJob final : public script::Host {
   void update_parties(std::vector<ObjectId> parties);
   void submit_query();
   [[nodiscard]] bool are_ghosts_ready(const GhostRequest& request);
+  [[nodiscard]] bool are_departures_reported(const GhostRequest& request);
 
   SessionContext& context_;
   PartitionWriter& writer_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "game/transaction/custom_fields.h"
 #include "game/transaction/objects.h"
 
 namespace nimbara::simulation {
@@ -27,6 +28,18 @@ void ScriptSystem::adopt_root(ObjectId id) {
   presence_.record_zone_changes({&id, 1});
   fields_.queue_with_contents(id);
   if (timers_.has_timers(id)) due_ids_.insert(id);
+}
+
+void ScriptSystem::examine_wake(const Object& root) {
+  if (game::get_kind(root) != proto::KIND_PLAYER_CHARACTER || root.layers != 0 ||
+      !timers_.has_timers(root.id)) {
+    return;
+  }
+  // The log may have woken it for scripts that are still loading.
+  if (context_.definition.version() > context_.scripts.get_definition_version() ||
+      game::needs_migration(context_.content, root) || creations_.has_work(root.id)) {
+    jobs_.start_maintenance(root.id);
+  }
 }
 
 void ScriptSystem::release_root(ObjectId id) {
@@ -59,6 +72,7 @@ bool ScriptSystem::has_work(ObjectId id) const {
 }
 
 void ScriptSystem::prepare_login(ObjectId character) {
+  jobs_.end_maintenance(character);
   const Instant start_time = context_.environment.get_time();
   fields_.update_with_contents(character, start_time + jobs_.get_remaining_burst_time());
   jobs_.record_spent_time(start_time);

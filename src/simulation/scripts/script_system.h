@@ -35,6 +35,8 @@ class ScriptSystem {
   // Call it after an adoption or an unlock. A contended root may leave before the next step, so its
   // due timers run on arrival.
   void adopt_root(ObjectId id);
+  // Call it after the first refresh_root of an adopted root.
+  void examine_wake(const Object& root);
   void release_root(ObjectId id);
   void handle_reload();
   // Returns whether the root must stay live.

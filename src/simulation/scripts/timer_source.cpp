@@ -42,6 +42,7 @@ Progress TimerSource::run_next_handler(const RootScriptState& state) {
   // An earlier handler may have changed the timers since refresh_root.
   index_timers(state.id, saved);
   if (!state.is_up_to_date) return Progress::idle;
+  if (jobs_.is_in_maintenance(state.id)) return Progress::idle;
   std::vector<script::Timer> waiting_timers;
   const std::optional<TimerQueue::DueTimer> due =
       timers_.find_due_timer(state.id, saved, context_.scripts.get_definition_version(),

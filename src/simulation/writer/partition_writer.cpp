@@ -53,6 +53,13 @@ std::uint64_t PartitionWriter::get_pose_version(ObjectId root) const {
          (count == reposition_counts_.end() ? 0 : count->second);
 }
 
+void PartitionWriter::record_departure(const Object& root) {
+  if (root.layers == 0 || !reposition_counts_.contains(root.id)) return;
+  departures_.add_entry(
+      {root.id, root.pose, context_.job_count,
+       has_unsent_changes() ? std::nullopt : std::optional(context_.outbox.get_last_sequence())});
+}
+
 void PartitionWriter::index_pending_links(ObjectId id) {
   const Object* root = store_.find(id);
   if (root != nullptr && game::has_pending_links(*root->data)) {
@@ -134,6 +141,8 @@ Sequence PartitionWriter::send_batch(proto::BatchType type, Slot slot) {
   batch_.mutable_header()->set_has_overdue_action(is_overdue && type == proto::BATCH_ACTIONS);
   last_batch_sequence_ = context_.outbox.send_record(take_record(type, slot, highest_tick_),
                                                      std::exchange(consumed_messages_, {}));
+  departures_.handle_batch(last_batch_sequence_, context_.outbox.get_saved_sequence(),
+                           context_.environment.get_time());
   return last_batch_sequence_;
 }
 
@@ -349,6 +358,9 @@ void PartitionWriter::note_changed_root(const TouchedObject& touched) {
     pose_history_.restart_root(*after);
     ++reposition_counts_[touched.id];
   }
+  if (object->layers != 0 && !touched.before) reposition_counts_.emplace(touched.id, 0);
+  if (object->layers != 0 && after == nullptr)
+    departures_.add_entry({touched.id, object->pose, context_.job_count});
   if (unsent_roots_.insert(touched.id).second && touched.before) {
     proto::Fence& fence = *batch_.add_fences();
     fence.set_object(to_number(touched.id));

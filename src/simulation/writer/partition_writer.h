@@ -7,6 +7,7 @@
 #include "game/transaction/transaction.h"
 #include "protocol/codec/districts.h"
 #include "simulation/writer/creation_gate.h"
+#include "simulation/writer/departure_list.h"
 #include "simulation/writer/key_claim_tracker.h"
 #include "simulation/writer/loan_table.h"
 #include "simulation/writer/pose_history.h"
@@ -84,6 +85,9 @@ class PartitionWriter {
   }
   // Returns a number that changes when a transaction moves the root, or a loan brings a new copy.
   [[nodiscard]] std::uint64_t get_pose_version(ObjectId root) const;
+  [[nodiscard]] DepartureList& get_departures() { return departures_; }
+  // Call it after the handoff or the seal of a root, while the store still has it.
+  void record_departure(const Object& root);
   void release_root(ObjectId id) { reposition_counts_.erase(id); }
   // Returns the items that transactions have moved since the last call, and that had outdated
   // fields.
@@ -149,7 +153,8 @@ class PartitionWriter {
   std::uint32_t clock_rate_permille_ = 1000;
   std::vector<ChangedRoot> changed_roots_;
   std::vector<ObjectId> outdated_items_;
-  HashMap<ObjectId, std::uint32_t> reposition_counts_;
+  HashMap<ObjectId, std::uint32_t> reposition_counts_;  // A creation counts as 0.
+  DepartureList departures_;
 
   LoanTable loans_;
   CreationGate creation_gate_{context_, loans_};

@@ -66,7 +66,11 @@ void ScriptLibrary::report_error(const std::string& error, Instant now) {
     report_window_start_ = now;
     report_count_ = 0;
   }
-  if (++report_count_ <= max_report_count_per_second) spdlog::warn("[script] {}", error);
+  if (++report_count_ <= max_report_count_per_second) {
+    spdlog::warn("[script] {}", error);
+  } else {
+    spdlog::trace("[script] {}", error);  // For `nimbara test`.
+  }
 }
 
 void ScriptLibrary::remember_key_owner(const std::string& key, ObjectId owner) {
