@@ -51,3 +51,9 @@ The testers' scripts, once each on four shared CPUs:
 | 4,000 pages of 250 kB | 13 leader changes in 120 s | None; a bystander waits 64 ms |
 | 100 players read 250 kB at 100 Mbit/s | A bystander waits 8.3 s | 0.4 s |
 | 12,000 timers after a district's outage of 30 s | No result for 64 s | A bystander waits 60 ms |
+
+## Not fixed
+
+One object whose migration fails blocks the queries of its type. Its indexed values in the new version don't exist, so no
+page can be known to be complete. Omitting it would report a taken plate as free, and its old values may have another
+unit. The query therefore waits until the migration is corrected, and `status` names the object.

@@ -6,13 +6,15 @@
 #include <string>
 
 #include "protocol/game.pb.h"
+#include "protocol/object.pb.h"
 
 namespace nimbara {
 
 // In the order of delivery. Value 0 is reserved for urgent messages, whatever their payload.
 enum class PayloadPriority : std::uint8_t { staff = 1, goods, health_change, script };
 
-inline constexpr std::size_t message_priority_count = 5;
+// The last index is that of returned script messages, which stay pending behind failed calls.
+inline constexpr std::size_t message_priority_count = 6;
 
 // `payload` is a serialized MessagePayload. Only a staff command is parsed past its first tag.
 [[nodiscard]] inline PayloadPriority get_payload_priority(const std::string& payload) {
@@ -38,8 +40,12 @@ inline constexpr std::size_t message_priority_count = 5;
 }
 
 // Returns a value below message_priority_count. Lower values are delivered first.
-[[nodiscard]] inline std::size_t get_priority_index(const std::string& payload, bool is_urgent) {
-  return is_urgent ? 0 : static_cast<std::size_t>(get_payload_priority(payload));
+[[nodiscard]] inline std::size_t get_priority_index(const proto::Message& message, bool is_urgent) {
+  if (is_urgent) return 0;
+  const PayloadPriority priority = get_payload_priority(message.payload());
+  return priority == PayloadPriority::script && message.is_returned()
+             ? message_priority_count - 1
+             : static_cast<std::size_t>(priority);
 }
 
 }  // namespace nimbara

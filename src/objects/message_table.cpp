@@ -36,7 +36,7 @@ std::size_t MessageUsage::get_byte_count(ObjectId sender) const {
 void MessageTable::put_message(std::shared_ptr<const proto::Message> message) {
   const QueuedMessage queued{MessageId{message->id()}, ++last_arrival_number_,
                              get_message_charge(*message), message->has_loan()};
-  const std::size_t priority_index = get_priority_index(message->payload(), queued.is_urgent);
+  const std::size_t priority_index = get_priority_index(*message, queued.is_urgent);
   const QueueKey key{ObjectId{message->target()},
                      queued.arrival_number + priority_index * position_count_per_priority};
   erase_message(queued.id);

@@ -91,8 +91,7 @@ void MessageDispatcher::send_messages(SessionId session, Channel& channel, Objec
   proto::FromReplica envelope;
   for (const auto& queued : messages_.collect_queue(target, target_window_message_count)) {
     const proto::Message& message = *store_.get_messages().at(queued.id);
-    std::uint64_t& cursor =
-        channel.cursors[target][get_priority_index(message.payload(), queued.is_urgent)];
+    std::uint64_t& cursor = channel.cursors[target][get_priority_index(message, queued.is_urgent)];
     if (queued.arrival_number <= cursor) continue;
     if (!channel.has_credit())
       return channel.ready_targets.push_target(queued.charge.sender, target);

@@ -64,6 +64,7 @@ std::optional<ObjectId> ScriptJob::request_key_owner(const std::string& key,
   const proto::IndexPage* page = request_page(query, prefix);
   if (page == nullptr) return std::nullopt;
   const ObjectId owner = page->entries().empty() ? ObjectId{} : read_key_id(page->entries(0).key());
+  if (context_.scripts.is_deleted(owner)) return ObjectId{};
   context_.scripts.remember_key_owner(key, owner);
   return owner;
 }

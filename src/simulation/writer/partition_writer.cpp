@@ -320,6 +320,8 @@ void PartitionWriter::commit_loans(const proto::Transaction& record) {
     store_.erase_message(MessageId{id});
   }
   for (const proto::Operation& operation : record.operations()) {
+    if (operation.has_delete_object())
+      context_.scripts.remember_deletion(ObjectId{operation.delete_object().object()});
     if (!operation.has_link()) continue;
     index_pending_links(ObjectId{operation.link().first()});
     index_pending_links(ObjectId{operation.link().second()});

@@ -78,6 +78,14 @@ void ScriptLibrary::remember_key_owner(const std::string& key, ObjectId owner) {
   key_owners_[key] = owner;
 }
 
+void ScriptLibrary::remember_deletion(ObjectId id) {
+  deleted_ids_.insert(id);
+  deletion_order_.push_back(id);
+  if (deletion_order_.size() <= max_remembered_key_count) return;
+  deleted_ids_.erase(deletion_order_.front());
+  deletion_order_.pop_front();
+}
+
 ObjectId ScriptLibrary::get_key_owner(const std::string& key) const {
   const auto entry = key_owners_.find(key);
   return entry == key_owners_.end() ? ObjectId{} : entry->second;

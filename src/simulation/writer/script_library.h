@@ -1,6 +1,7 @@
 // The version of the scripts that a session runs.
 #pragma once
 
+#include <deque>
 #include <memory>
 
 #include "core/containers.h"
@@ -33,6 +34,9 @@ class ScriptLibrary {
   // An entry is right only while that object exists and has the key.
   void remember_key_owner(const std::string& key, ObjectId owner);
   [[nodiscard]] ObjectId get_key_owner(const std::string& key) const;
+  // For an object of a loan, whose deletion reaches the directory only after its loan.
+  void remember_deletion(ObjectId id);
+  [[nodiscard]] bool is_deleted(ObjectId id) const { return deleted_ids_.contains(id); }
 
  private:
   struct Load {
@@ -52,6 +56,8 @@ class ScriptLibrary {
   Instant report_window_start_;
   int report_count_ = 0;
   HashMap<std::string, ObjectId> key_owners_;
+  HashSet<ObjectId> deleted_ids_;
+  std::deque<ObjectId> deletion_order_;
 };
 
 }  // namespace nimbara::simulation
