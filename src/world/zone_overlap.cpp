@@ -36,7 +36,8 @@ bool has_excess_point(const std::vector<const Box*>& boxes) {
   }
   std::map<std::int32_t, int> count_changes;  // By z.
   const auto add_change = [&](std::int32_t z, int change) {
-    if ((count_changes[z] += change) == 0) count_changes.erase(z);
+    count_changes[z] += change;
+    if (count_changes[z] == 0) count_changes.erase(z);
   };
   for (const auto& [edge, box] : edges) {
     add_change(box->min_z, edge.second);
