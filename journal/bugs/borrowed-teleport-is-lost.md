@@ -14,6 +14,10 @@ transaction runs again with a stopped loan, whose lent state is the present one.
 **Failed attempt.** The stopped loan for every such teleport needed no new field. But a backlog of teleports between four
 venues then took 71 ms each instead of under 40, and three tests of backlogs failed.
 
+**Regression.** An independent model tester of this fix found that a rollback kept the record of a teleport. A handler that
+teleported a borrowed player and then refused moved it back to the lent position. A rollback now removes the record
+(`refused_teleport_moves_borrowed_player.js`).
+
 **Tests.** `borrowed_teleport_is_lost.js` and `borrowed_route_is_lost.js` in `tests/system/reproductions/fixed/districts/`.
 The second one passed without the fix while one player sent both actions, probably because the loan returned between them.
 

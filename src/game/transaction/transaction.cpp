@@ -282,6 +282,11 @@ void Transaction::roll_back(Savepoint savepoint) {
       savepoint.operation_count, record_.operations_size() - savepoint.operation_count);
   record_.mutable_events()->DeleteSubrange(savepoint.event_count,
                                            record_.events_size() - savepoint.event_count);
+  const auto is_undone = [&](const auto& entry) {
+    return entry.second > savepoint.operation_count;
+  };
+  std::erase_if(teleports_, is_undone);
+  std::erase_if(routes_, is_undone);
   std::erase_if(incapacitations_, [&](const Incapacitation& incapacitation) {
     return incapacitation.event_index >= savepoint.event_count;
   });

@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include <map>
 #include <memory>
 #include <set>
 
@@ -110,10 +111,12 @@ class Transaction {
   void record_pose_read(ObjectId root) { read_pose_ids_.insert(root); }
   [[nodiscard]] bool has_read_pose(ObjectId root) const { return read_pose_ids_.contains(root); }
   // A rule has assigned the root's location or route, perhaps with the value that it already had.
-  void record_teleport(ObjectId root) { teleported_ids_.insert(root); }
-  [[nodiscard]] bool has_teleported(ObjectId root) const { return teleported_ids_.contains(root); }
-  void record_route_assignment(ObjectId npc) { routed_ids_.insert(npc); }
-  [[nodiscard]] bool has_assigned_route(ObjectId npc) const { return routed_ids_.contains(npc); }
+  void record_teleport(ObjectId root) { teleports_.try_emplace(root, record_.operations_size()); }
+  [[nodiscard]] bool has_teleported(ObjectId root) const { return teleports_.contains(root); }
+  void record_route_assignment(ObjectId npc) {
+    routes_.try_emplace(npc, record_.operations_size());
+  }
+  [[nodiscard]] bool has_assigned_route(ObjectId npc) const { return routes_.contains(npc); }
 
   // Damage has left `target` without health. The payload of that event describes the hit.
   struct Incapacitation {
@@ -186,8 +189,9 @@ class Transaction {
   std::uint32_t reserved_counter_ = 0;
   proto::Transaction record_;
   std::set<ObjectId> read_pose_ids_;
-  std::set<ObjectId> teleported_ids_;
-  std::set<ObjectId> routed_ids_;
+  // Both have the operation count after the first assignment, so that roll_back can remove it.
+  std::map<ObjectId, int> teleports_;
+  std::map<ObjectId, int> routes_;
   std::vector<Incapacitation> incapacitations_;
 };
 
