@@ -5,9 +5,9 @@
 
 **Cause.** `buyout` assumed that only it removes a listing's item. A return takes goods from any holder.
 
-**Fix.** `buyout` refuses an empty listing, and the list by price omits it. The seller still sees it, and can cancel it.
+**Fix.** `buyout` refuses an empty listing, and `listings` deletes it.
 A refusal undoes the handler's changes, so the buyer's attempt can't delete the listing.
 
 **Test.** `tests/system/reproductions/fixed/example_city/example_sells_returned_item.js`.
 
-**Cost.** A page of listings by price fetches its up to 20 records.
+**Cost.** A page of listings fetches its up to 20 records and their sellers.

@@ -8,7 +8,8 @@ the oldest rows first.
 
 **Fix.** A transfer is never charged. The charge bounded nothing since schema 4, whose entry keeps a list of the same
 contents for good. Schema 5 removes the saved charges, and restores dropped rows from those lists. Rows that a release
-before 0.5.0 had dropped have no list, and stay lost.
+before 0.5.0 had dropped have no list, and stay lost. So do those of a move within one root, as an independent model
+tester of this fix found.
 
 Two checks had taken "the current schema" to mean version 4, for the stash tables and for the order of a restored
 history. They now name that version.

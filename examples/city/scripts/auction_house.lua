@@ -20,9 +20,14 @@ nimbara.define_action("auction", function(seller, arguments)
   return listing
 end)
 
--- Staff can return a stolen item from its listing.
-local function is_empty(listing)
-  return not listing.is_accessible or #listing.items == 0
+-- Staff can return a stolen item from its listing, and a user can delete the seller.
+local function is_on_sale(listing)
+  return #listing.items > 0 and not listing.fields.seller.is_deleted
+end
+
+local function close_listing(listing, recipient)
+  for _, item in ipairs(listing.items) do nimbara.transfer_item(item, listing, recipient) end
+  nimbara.delete_object(listing)
 end
 
 -- With item=, the cheapest listings of that type; otherwise the player's own.
@@ -32,7 +37,8 @@ nimbara.define_action("listings", function(player, arguments)
     index, equal = "by_price", {item_type = check.get_text(arguments, "item", 64)}
   end
   return list_page("listing", index, {equal = equal}, arguments, function(entry)
-    if index == "by_price" and is_empty(entry.object) then return end
+    if not entry.object.is_accessible then return end
+    if not is_on_sale(entry.object) then return close_listing(entry.object, entry.fields.seller) end
     return {listing = entry.object, item = entry.fields.item_type, price = entry.fields.price}
   end)
 end)
@@ -46,11 +52,10 @@ nimbara.define_action("buyout", function(buyer, arguments)
   end
   local seller, price = listing.fields.seller, listing.fields.price
   if seller ~= buyer then
-    if is_empty(listing) or seller.is_deleted then nimbara.refuse("that listing is no longer on sale") end
+    if not is_on_sale(listing) then nimbara.refuse("that listing is no longer on sale") end
     -- Money in a message would return to the buyer if the seller is deleted before the delivery.
     nimbara.transfer_money(buyer, seller, price)
     notify(seller, ("Sold: %s for $%d"):format(listing.fields.item_type, price))
   end
-  for _, item in ipairs(listing.items) do nimbara.transfer_item(item, listing, buyer) end
-  nimbara.delete_object(listing)
+  close_listing(listing, buyer)
 end)

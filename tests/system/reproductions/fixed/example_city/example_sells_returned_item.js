@@ -16,4 +16,4 @@ await waitUntil("the victim has the guitar", () => victim.privateState.inventory
 
 expectEqual("the result of buyout", await awaitResultCode(buyer.actions.call("buyout", { listing })), "refused");
 expectEqual("the guitars on sale", (await callAction(buyer, "listings", { item: "guitar" })).entries, []);
-expectEqual("the result of the seller's cancellation", await awaitResultCode(thief.actions.call("buyout", { listing })), "ok");
+expectEqual("the thief's listings", (await callAction(thief, "listings")).entries, []);
