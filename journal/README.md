@@ -36,6 +36,7 @@ The [manual](../docs) describes the present.
 - [Moving the leadership off a slow machine](slow-leader.md)
 - [Mixing two releases in one cluster](rolling-upgrade.md)
 - [A recovered shard verifies the cut instead of repairing it](forced-recovery-verifies-cut.md)
+- [A shard saves the position of what it has read](observations.md)
 
 ## State machine and feed
 
@@ -54,6 +55,7 @@ The [manual](../docs) describes the present.
 - [Dormant objects](dormant-objects.md)
 - [Records and indexes](records-and-indexes.md)
 - [Import, erasure and world fields](import-and-erasure.md)
+- [A quorum orders the assignments of world fields](world-field-versions.md)
 - [Timings of the features of 0.5.0](feature-timings.md)
 - [Removing tombstones](tombstone-removal.md)
 - [Bounded work: messages, grants, snapshots and sizes](bounded-work.md)

@@ -13,6 +13,7 @@
 #include "interpolation.h"
 #include "protocol/codec/conversions.h"
 #include "view_decoder.h"
+#include "world_field_tracker.h"
 
 namespace nimbara {
 namespace {
@@ -258,7 +259,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
       return;
     }
     const bool has_definition_changed = apply_definition(frame);
-    const bool have_world_fields_changed = apply_world_fields(frame);
+    const bool have_world_fields_changed = world_fields_.apply_frame(frame);
     const bool has_inspection_changed = apply_private_state_and_inspection(frame);
     if (interpolator_.has_tracks()) {
       interpolator_.apply_changes(changes.removals, changes.updates, environment_.get_time(),
@@ -279,7 +280,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
            .detail = is_login ? "" : cause});
     }
     if (has_definition_changed) observer_.handle_definition(definition_);
-    if (have_world_fields_changed) observer_.handle_world_fields(world_fields_);
+    if (have_world_fields_changed) observer_.handle_world_fields(world_fields_.get_table());
     positions_.clear();
     for (const proto::ShardPosition& position : frame.positions()) {
       positions_.push_back({ShardId{position.shard()}, LogIndex{position.index()}});
@@ -311,13 +312,6 @@ class Client::Session final : private sdk::GatewayPair::Listener {
     }
     move_sequence_ = welcome.last_move_sequence();
     return std::nullopt;
-  }
-
-  // Returns whether they changed.
-  bool apply_world_fields(const proto::Frame& frame) {
-    return (frame.has_world_fields() || frame.has_welcome()) &&
-           frame.world_fields() != world_fields_.SerializeAsString() &&
-           world_fields_.ParseFromString(frame.world_fields());
   }
 
   [[nodiscard]] sdk::UpdateTiming get_update_timing() const {
@@ -422,7 +416,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
 
   ClientOptions options_;
   proto::WorldDefinition definition_;
-  proto::Value::Table world_fields_;
+  sdk::WorldFieldTracker world_fields_;
   Environment& environment_;
   ClientObserver& observer_;
   // Client::prefetch_state loads the members from here on.
@@ -554,7 +548,9 @@ std::uint64_t Client::get_login_epoch() const { return session_->gateways_.get_l
 
 const proto::WorldDefinition& Client::get_definition() const { return session_->definition_; }
 
-const proto::Value::Table& Client::get_world_fields() const { return session_->world_fields_; }
+const proto::Value::Table& Client::get_world_fields() const {
+  return session_->world_fields_.get_table();
+}
 
 std::string Client::get_active_address() const { return session_->gateways_.get_active_address(); }
 

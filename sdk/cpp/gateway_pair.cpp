@@ -127,6 +127,7 @@ proto::ToGateway GatewayPair::make_hello() const {
   hello.set_protocol_version(client_protocol_version);
   hello.set_token(tokens_.get_token());
   hello.set_follows_advice(true);
+  hello.set_accepts_partial_world_fields(true);
   hello.set_accepts_redirect(!proof_ && accepts_redirect_);
   hello.set_login_id(proof_ ? 0 : login_id_);
   if (proof_) {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/recovery_term.h"
 #include "protocol/codec/rules_version.h"
 
 namespace nimbara {
@@ -227,6 +228,15 @@ Instant LogLink::report_silence(Instant now) {
   return *silence_warning_time_;
 }
 
+std::optional<LogIndex> LogLink::find_surviving_index(Term earlier_term) const {
+  if (earlier_term == Term{} ||
+      !has_recovery_between(to_number(earlier_term), to_number(leader_term_)))
+    return std::nullopt;
+  const auto recovery = std::ranges::find_if(
+      recoveries_, [&](const auto& entry) { return Term{entry.term()} > earlier_term; });
+  return LogIndex{recovery == recoveries_.end() ? 0 : recovery->previous_record().index()};
+}
+
 void LogLink::handle_leader_status(ConnectionId connection, const proto::LeaderStatus& status) {
   const auto replica = std::ranges::find(replicas_, connection, &Replica::connection);
   if (replica != replicas_.end() && !shard_filter_.accept_status(replica->address, status)) {
@@ -240,6 +250,7 @@ void LogLink::handle_leader_status(ConnectionId connection, const proto::LeaderS
     }
     leader_connection_ = connection;
     leader_term_ = term;
+    recoveries_ = status.recoveries();
   } else if (connection == leader_connection_) {
     leader_connection_ = {};
   }

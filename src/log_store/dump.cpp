@@ -31,12 +31,14 @@ using EntryVisitor = std::function<void(const proto::DumpEntry&)>;
 class DumpReplay {
  public:
   DumpReplay(storage::FileSystem& file_system, std::vector<storage::Path> directories,
-             storage::Path archive_directory, bool expands_slices, const EntryVisitor& visit_entry)
+             storage::Path archive_directory, bool expands_slices, const EntryVisitor& visit_entry,
+             const RecordObserver& observe_record)
       : file_system_(file_system),
         directories_(std::move(directories)),
         archive_directory_(std::move(archive_directory)),
         expands_slices_(expands_slices),
         visit_entry_(visit_entry),
+        observe_record_(observe_record),
         checkpoint_indexes_(storage::merge_numbered_files(file_system, directories_,
                                                           storage::checkpoint_extension)) {
     checkpoint_indexes_.erase(0);  // It holds only the initial membership.
@@ -79,6 +81,8 @@ class DumpReplay {
       initial_packed_groups_.insert(packed_groups.begin(), packed_groups.end());
       const ApplyResult result = authority_.apply(frame.index, entry.record());
       add_apply_result(authority_, result, entry);
+      if (observe_record_ && result.verdict == proto::VERDICT_ACCEPTED)
+        observe_record_(authority_.get_metadata(), entry.record(), result);
       if (expands_slices_ && result.slices) {
         result.slices->write_expanded_slices(
             *entry.mutable_record()->mutable_session_record()->mutable_batch());
@@ -173,6 +177,7 @@ class DumpReplay {
   storage::Path archive_directory_;
   bool expands_slices_;
   const EntryVisitor& visit_entry_;
+  const RecordObserver& observe_record_;
   std::set<std::uint64_t> checkpoint_indexes_;  // Not visited yet.
   std::string checkpoint_bytes_;
   Authority authority_;
@@ -183,7 +188,8 @@ class DumpReplay {
 };
 
 Authority replay_directory(storage::FileSystem& file_system, const DumpSource& source,
-                           bool expands_slices, const EntryVisitor& visit_entry) {
+                           bool expands_slices, const EntryVisitor& visit_entry,
+                           const RecordObserver& observe_record = {}) {
   const storage::DataDirectory directory(file_system,
                                          {source.data_directory, source.archive_directory});
   if (!directory.has_replica_files()) {
@@ -191,7 +197,7 @@ Authority replay_directory(storage::FileSystem& file_system, const DumpSource& s
   }
   const std::uint64_t replica_id = directory.read_identity().replica_id;
   return DumpReplay(file_system, directory.get_history_directories(replica_id),
-                    source.archive_directory, expands_slices, visit_entry)
+                    source.archive_directory, expands_slices, visit_entry, observe_record)
       .replay_log(replica_id);
 }
 
@@ -221,11 +227,12 @@ void read_dump(storage::FileSystem& file_system, const DumpSource& source,
   replay_directory(file_system, source, /*expands_slices=*/false, visit_entry);
 }
 
-ReplayedLog replay_stored_log(storage::FileSystem& file_system, const DumpSource& source) {
+ReplayedLog replay_stored_log(storage::FileSystem& file_system, const DumpSource& source,
+                              const RecordObserver& observe_record) {
   ReplayedLog log;
-  log.authority =
-      replay_directory(file_system, source, /*expands_slices=*/false,
-                       [&](const proto::DumpEntry& entry) { log.last_term = Term{entry.term()}; });
+  log.authority = replay_directory(
+      file_system, source, /*expands_slices=*/false,
+      [&](const proto::DumpEntry& entry) { log.last_term = Term{entry.term()}; }, observe_record);
   return log;
 }
 

@@ -35,9 +35,14 @@ struct ReplayedLog {
   Term last_term{};
 };
 
+// Gets the state after each accepted record.
+using RecordObserver =
+    std::function<void(const ShardMetadata&, const proto::Record&, const ApplyResult&)>;
+
 // Returns the state after the last element of read_dump, and throws like it.
 [[nodiscard]] ReplayedLog replay_stored_log(storage::FileSystem& file_system,
-                                            const DumpSource& source);
+                                            const DumpSource& source,
+                                            const RecordObserver& observe_record = {});
 
 // Writes the elements of read_dump. Also throws std::runtime_error if `output` fails.
 void write_dump(storage::FileSystem& file_system, const DumpSource& source, DumpFormat format,

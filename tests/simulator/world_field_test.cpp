@@ -53,6 +53,30 @@ class WorldFieldRun {
     return table.fields().at(0).value().integer();
   }
 
+  const SimulatedCity::Player& find_player(ShardId shard) {
+    return *std::ranges::find_if(city.players, [&](const SimulatedCity::Player& player) {
+      return city.get_leader_state(shard).get_store().contains(player.character);
+    });
+  }
+  void stop_shard(ShardId shard) {
+    for (const SimulatedCity::Replica& replica : city.replicas) {
+      if (replica.shard == shard) replica.host->kill();
+    }
+  }
+  void restart_shard(ShardId shard) {
+    for (const SimulatedCity::Replica& replica : city.replicas) {
+      if (replica.shard == shard) replica.host->restart();
+    }
+  }
+  void separate_shard(ShardId shard) {
+    for (const SimulatedCity::Replica& first : city.replicas) {
+      for (const SimulatedCity::Replica& second : city.replicas) {
+        if ((first.shard == shard) != (second.shard == shard))
+          city.cluster.get_network().block(*first.host, *second.host);
+      }
+    }
+  }
+
   void expect_level_everywhere(std::int64_t level) {
     for (const SimulatedCity::Player& player : city.players) {
       EXPECT_EQ(get_level(player), level);
@@ -104,6 +128,49 @@ TEST(WorldFieldTest, OnlySavedAssignmentsReachEveryDistrict) {
       proto::RESULT_OK);
   run.city.cluster.run_for(200ms);
   run.expect_level_everywhere(7);
+}
+
+// The restarted shard's world clock has stood still, and no other shard advances it.
+TEST(WorldFieldTest, AssignmentOfARestartedShardWinsOverAnEarlierOne) {
+  for (const std::size_t shard_count : {2, 4}) {
+    WorldFieldRun run(1, shard_count);
+    ScriptedCity& city = run.city;
+    const SimulatedCity::Player& first = run.find_player(ShardId{0});
+    const SimulatedCity::Player& second = run.find_player(ShardId{1});
+    run.stop_shard(ShardId{1});
+    city.cluster.run_for(5s);
+    ASSERT_EQ(city.run_action(first, WorldFieldRun::make_script_action("assign", 1)),
+              proto::RESULT_OK);
+    run.separate_shard(ShardId{1});
+    run.restart_shard(ShardId{1});
+    const auto sequence = city.send_action(second, WorldFieldRun::make_script_action("assign", 2));
+    city.cluster.run_for(3s);
+    city.cluster.get_network().heal();
+    ASSERT_EQ(city.wait_for_result(second, sequence), proto::RESULT_OK);
+    city.cluster.run_for(5s);
+    run.expect_level_everywhere(2);
+  }
+}
+
+// No shard has heard of the previous assignment unless it is in both quorums.
+TEST(WorldFieldTest, AssignmentsKeepTheirOrderWhileEachShardIsDownInTurn) {
+  WorldFieldRun run(1, 4);
+  ScriptedCity& city = run.city;
+  std::vector<const SimulatedCity::Player*> players;
+  for (const ShardId shard : city.list_shards()) players.push_back(&run.find_player(shard));
+  for (std::uint32_t shard = 0; shard < 4; ++shard) {
+    run.stop_shard(ShardId{shard});
+    ASSERT_EQ(city.run_action(*players[(shard + 3) % 4],
+                              WorldFieldRun::make_script_action("assign", shard)),
+              proto::RESULT_OK);
+    city.cluster.run_for(2s);
+    EXPECT_EQ(city.run_action(*players[(shard + 1) % 4],
+                              WorldFieldRun::make_script_action("expect", shard)),
+              proto::RESULT_OK);
+    run.restart_shard(ShardId{shard});
+  }
+  city.cluster.run_for(5s);
+  run.expect_level_everywhere(3);
 }
 
 TEST(WorldFieldTest, LatestAssignmentSurvivesFaultsAndRestartOfAllServers) {

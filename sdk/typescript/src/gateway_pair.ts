@@ -209,6 +209,7 @@ export class GatewayPair implements SocketListener {
   #makeHello(redundancyKey?: bigint): Request {
     const value = {
       protocolVersion: PROTOCOL_VERSION,
+      acceptsPartialWorldFields: true,
       token: new TextEncoder().encode(this.#tokens.token),
       ...(!this.#proof && { ...this.#request, queueProof: this.#queueProof }),
       session: this.#proof,

@@ -76,7 +76,7 @@ ApplyResult Authority::apply(LogIndex index, const proto::Record& record) {
       result.closed_session = session;
     }
   }
-  extend_lineage(index, record, state_.metadata.lineage);
+  extend_lineage(index, record, Rules{state_.metadata.rules_version}, state_.metadata.lineage);
   pack_dormant_groups(result, state_.store);
   if (record.has_create_world()) live_objects_ = LiveObjectIndex(state_.store);
   live_objects_.count_changes(state_.store, result);
@@ -118,9 +118,12 @@ AuthoritySnapshot Authority::take_snapshot(std::vector<Object> objects) const {
 }
 
 void Authority::dispatch(const proto::Record& record, ApplyResult& result) {
-  if (record.has_create_world() == (state_.metadata.definition != nullptr)) {
+  if (record.has_create_world() == (state_.metadata.definition != nullptr) ||
+      (record.has_create_world() && !record.observations().empty())) {
     throw_rejection(proto::VERDICT_INVALID_OPERATION, "create_world must be the first record");
   }
+  for (const proto::ObserveShard& observation : record.observations())
+    RecoveryApplier(state_, result).observe_shard(observation);
   switch (record.type_case()) {
     case proto::Record::kSessionRecord:
       return apply_session_record(record.session_record(), result);
@@ -155,6 +158,9 @@ void Authority::dispatch(const proto::Record& record, ApplyResult& result) {
       return RowApplier(state_, result).create_rows(record.create_rows());
     case proto::Record::kMergeWorldFields:
       return state_.metadata.world_fields.merge_fields(record.merge_world_fields());
+    case proto::Record::kReserveWorldFieldVersion:
+      return state_.metadata.world_fields.reserve_version(
+          record.reserve_world_field_version().version());
     case proto::Record::kReadBarrier:
       return;
     case proto::Record::kMoveCursor:
@@ -239,6 +245,7 @@ void Authority::apply_session_record(const proto::SessionRecord& record, ApplyRe
     throw_rejection(proto::VERDICT_SEQUENCE_GAP, "sequence {} does not follow {}",
                     record.sequence(), session.last_sequence());
   }
+  RecoveryApplier(state_, result).check_observations(record);
   if (record.has_batch()) {
     BatchApplier(state_, result).apply_batch(session, record, observer_);
   } else if (record.has_handoff()) {
@@ -247,6 +254,8 @@ void Authority::apply_session_record(const proto::SessionRecord& record, ApplyRe
     throw_rejection(proto::VERDICT_MALFORMED, "the session record has no known type");
   }
   session.set_last_sequence(record.sequence());
+  for (const proto::ObserveShard& observation : record.observations())
+    RecoveryApplier(state_, result).observe_shard(observation);
 }
 
 }  // namespace nimbara

@@ -46,12 +46,24 @@ void ImportApplier::apply_import(const proto::Import& import) {
     check_forwarded_message(forwarded);
   }
   for (const proto::SealedGroup* group : select_new_groups(import)) {
-    import_group(*group);
+    const auto is_resident = [&](const proto::Object& object) {
+      return get_store().find(ObjectId{object.id()}) != nullptr;
+    };
+    if (std::ranges::any_of(group->objects(), is_resident)) {
+      import_group(renumber_duplicate_items(*group));
+    } else {
+      import_group(*group);
+    }
     metadata_.transfers.record_import(ShardId{import.source_shard()}, *group);
   }
   const ShardId source{import.source_shard()};
   const proto::Import::OutboxPosition& position = import.outbox_position();
   metadata_.transfers.skip_groups(source, position.released_group_sequence());
+  if (import.groups().empty() && import.messages().empty() &&
+      position.preceding_message_sequence() >
+          metadata_.transfers.get_last_imported_sequence(source))
+    metadata_.transfers.edit_sequences(source).set_last_imported(
+        position.preceding_message_sequence());
   for (const proto::ForwardedMessage& forwarded : import.messages()) {
     const std::uint64_t preceding_sequence =
         import.has_outbox_position() && &forwarded == &import.messages(0)
@@ -71,6 +83,7 @@ std::vector<const proto::SealedGroup*> ImportApplier::select_new_groups(
   };
   std::vector<const proto::SealedGroup*> groups;
   HashSet<ObjectId> new_ids;
+  std::uint64_t last_counter = metadata_.last_counter;
   for (const proto::SealedGroup& group : import.groups()) {
     check_sealed_group(group);
     const bool is_repeated =
@@ -82,7 +95,9 @@ std::vector<const proto::SealedGroup*> ImportApplier::select_new_groups(
       continue;
     for (const proto::Object& object : group.objects()) {
       const ObjectId id{object.id()};
-      if (get_store().find(id) != nullptr || !new_ids.insert(id).second) {
+      if (get_store().find(id) == nullptr && new_ids.insert(id).second) continue;
+      if (object.holder() == 0 || !Rules{metadata_.rules_version}.renumbers_duplicate_items ||
+          ++last_counter > max_object_counter) {
         throw_rejection(proto::VERDICT_INVALID_OPERATION,
                         "imported object {} is in this shard already", object.id());
       }
@@ -90,6 +105,23 @@ std::vector<const proto::SealedGroup*> ImportApplier::select_new_groups(
     groups.push_back(&group);
   }
   return groups;
+}
+
+// A forced recovery of release 0.4.0 may have left an item in two shards. A rejection would block
+// the route, and each copy may have its own units by now, so the arriving one becomes another item.
+proto::SealedGroup ImportApplier::renumber_duplicate_items(proto::SealedGroup group) {
+  HashMap<std::uint64_t, std::uint64_t> new_ids;
+  for (proto::Object& item : *group.mutable_objects()) {
+    if (const auto holder = new_ids.find(item.holder()); holder != new_ids.end())
+      item.set_holder(holder->second);
+    if (item.holder() == 0 || get_store().find(ObjectId{item.id()}) == nullptr) continue;
+    const ObjectId id =
+        make_object_id(ShardId{metadata_.definition->shard()}, {}, ++metadata_.last_counter);
+    item.set_id(new_ids[item.id()] = to_number(id));
+    item.mutable_data()->clear_unique_key();
+    item.mutable_data()->clear_key_claims();
+  }
+  return group;
 }
 
 void ImportApplier::import_group(const proto::SealedGroup& group) {

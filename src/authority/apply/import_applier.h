@@ -14,6 +14,7 @@ class ImportApplier : RecordApplier {
  private:
   [[nodiscard]] std::vector<const proto::SealedGroup*> select_new_groups(
       const proto::Import& import) const;
+  [[nodiscard]] proto::SealedGroup renumber_duplicate_items(proto::SealedGroup group);
   void import_group(const proto::SealedGroup& group);
   void import_message(ShardId source, const proto::ForwardedMessage& forwarded);
 };

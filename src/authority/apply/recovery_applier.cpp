@@ -3,7 +3,10 @@
 #include <algorithm>
 
 #include "authority/state/cut_verification.h"
+#include "core/recovery_term.h"
+#include "objects/rejection.h"
 #include "protocol/codec/districts.h"
+#include "protocol/codec/rules.h"
 
 namespace nimbara {
 namespace {
@@ -30,10 +33,17 @@ void RecoveryApplier::fence_lost_records(const proto::FenceLostRecords& record,
   metadata_.last_session =
       SessionId{skip_ids(to_number(metadata_.last_session), max_session_number)};
   metadata_.last_counter = skip_ids(metadata_.last_counter, max_object_counter);
+  const Rules rules{metadata_.rules_version};
+  if (rules.skips_lost_world_field_versions) {
+    metadata_.world_fields.reserve_version(metadata_.world_fields.get_highest_version() +
+                                           world_field_epoch_step);
+  }
   const std::size_t shard_count = get_shard_count(*metadata_.definition);
   if (shard_count == 1) return;
   TransferState& transfers = metadata_.transfers;
   if (record.recovery_id() != 0) {
+    if (rules.saves_recovery_terms)
+      transfers.surviving_term = Term{get_served_position(metadata_).term()};
     transfers.surviving_index = get_last_served_index(metadata_);
     transfers.recovery_ids.push_back(record.recovery_id());
   } else {
@@ -53,17 +63,33 @@ void RecoveryApplier::fence_shard(const proto::FenceShard& record) {
   for (const std::uint64_t id : record.recovery_ids()) {
     if (std::ranges::count(sequences.recovery_ids(), id) == 0) sequences.add_recovery_ids(id);
   }
+  sequences.set_fence_term(std::max(sequences.fence_term(), record.term()));
 }
 
 void RecoveryApplier::observe_shard(const proto::ObserveShard& record) {
   check_other_shard(*metadata_.definition, record.shard());
   proto::ShardSequences& sequences = metadata_.transfers.edit_sequences(ShardId{record.shard()});
   sequences.set_observed_index(std::max(sequences.observed_index(), record.index()));
+  sequences.set_observed_term(std::max(sequences.observed_term(), record.term()));
+}
+
+// The dependencies on a recovered shard must not grow after its FenceShard.
+void RecoveryApplier::check_observations(const proto::SessionRecord& record) const {
+  for (const proto::ObserveShard& observation : record.observations()) {
+    check_other_shard(*metadata_.definition, observation.shard());
+    const std::uint64_t fence_term =
+        metadata_.transfers.get_sequences(ShardId{observation.shard()}).fence_term();
+    if (!has_recovery_between(observation.term(), fence_term)) continue;
+    throw_rejection(proto::VERDICT_STALE_OBSERVATION,
+                    "the node has read shard {} in term {}, before its forced recovery",
+                    observation.shard(), observation.term());
+  }
 }
 
 void RecoveryApplier::lift_fence() {
   metadata_.transfers.is_fenced = false;
   metadata_.transfers.surviving_index = {};
+  metadata_.transfers.surviving_term = {};
 }
 
 }  // namespace nimbara

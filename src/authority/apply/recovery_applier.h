@@ -12,6 +12,8 @@ class RecoveryApplier : RecordApplier {
   void fence_lost_records(const proto::FenceLostRecords& record, std::int64_t wall_time_us);
   void fence_shard(const proto::FenceShard& record);
   void observe_shard(const proto::ObserveShard& record);
+  // Throws Rejection unless the session record may be accepted.
+  void check_observations(const proto::SessionRecord& record) const;
   void lift_fence();
 };
 

@@ -133,12 +133,18 @@ void copy_newest_definition(States& states) {
 
 }  // namespace
 
-RepairedCut repair_cut(std::span<const AuthoritySnapshot> shards) {
+RepairedCut repair_cut(std::span<const AuthoritySnapshot> shards,
+                       const std::function<std::vector<TransferLog>()>& read_logs) {
   RepairedCut cut{.gaps = list_all_gaps(shards)};
   cut.states.resize(shards.size());
   std::ranges::transform(shards, cut.states.begin(), &AuthoritySnapshot::to_proto);
+  TransferRepair transfers(
+      shards, read_logs && !cut.gaps.empty() ? read_logs() : std::vector<TransferLog>());
+  const Arrivals arrivals = transfers.collect_lost_imports(cut.losses);
+  transfers.erase_sent_messages(cut.states, cut.losses);
   // A forced recovery of release 0.4.0 may have left duplicates without a gap.
-  cut.losses = remove_duplicates(cut.states);
+  std::ranges::move(remove_duplicates(cut.states, arrivals), std::back_inserter(cut.losses));
+  transfers.debit_senders(cut.states, cut.losses);
   if (cut.gaps.empty() && cut.losses.empty()) {
     std::ranges::transform(shards, cut.states.begin(), &AuthoritySnapshot::to_packed_proto);
   } else {
@@ -158,6 +164,7 @@ RepairedCut repair_cut(std::span<const AuthoritySnapshot> shards) {
   for (proto::ShardState& state : cut.states) {
     state.clear_is_fenced();
     state.clear_surviving_index();
+    state.clear_surviving_term();
   }
   return cut;
 }

@@ -1,8 +1,10 @@
 // Turns the states of stopped shards into a consistent cut.
 #pragma once
 
+#include <functional>
 #include <span>
 
+#include "authority/repair/transfer_log.h"
 #include "authority/state/authority_state.h"
 
 namespace nimbara {
@@ -15,7 +17,9 @@ struct RepairedCut {
 
 // Afterwards each id and each key exists at most once, every lent group has its loan, and every
 // root can be located. Money has no identity, so a gap may have changed its total. `shards` is
-// indexed by shard.
-[[nodiscard]] RepairedCut repair_cut(std::span<const AuthoritySnapshot> shards);
+// indexed by shard, and so is the result of `read_logs`, which is called only if there is a gap.
+[[nodiscard]] RepairedCut repair_cut(
+    std::span<const AuthoritySnapshot> shards,
+    const std::function<std::vector<TransferLog>()>& read_logs = {});
 
 }  // namespace nimbara

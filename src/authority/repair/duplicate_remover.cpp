@@ -39,8 +39,11 @@ class DuplicateRemover {
  public:
   explicit DuplicateRemover(std::vector<proto::ShardState>& states) : states_(states) {}
 
-  std::vector<std::string> remove_duplicates() && {
+  std::vector<std::string> remove_duplicates(const Arrivals& arrivals) && {
     collect_containers();
+    for (const proto::SealedGroup& group : arrivals.groups) add_arriving_group(group);
+    for (const proto::ForwardedMessage& forwarded : arrivals.messages)
+      add_message(forwarded.destination_shard(), forwarded.message());
     select_roots();
     select_messages();
     select_loans();
@@ -298,8 +301,9 @@ class DuplicateRemover {
 
 }  // namespace
 
-std::vector<std::string> remove_duplicates(std::vector<proto::ShardState>& states) {
-  return DuplicateRemover(states).remove_duplicates();
+std::vector<std::string> remove_duplicates(std::vector<proto::ShardState>& states,
+                                           const Arrivals& arrivals) {
+  return DuplicateRemover(states).remove_duplicates(arrivals);
 }
 
 }  // namespace nimbara

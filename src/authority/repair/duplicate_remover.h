@@ -4,13 +4,14 @@
 #include <string>
 #include <vector>
 
-#include "protocol/record.pb.h"
+#include "authority/repair/transfer_repair.h"
 
 namespace nimbara {
 
 // The result has the objects and messages of the outboxes in their destinations' states. It leaves
 // the outboxes, tombstones and keys as they are. `states` has no packed groups, and is indexed by
 // shard. Returns a description of each change that may lose or duplicate goods.
-[[nodiscard]] std::vector<std::string> remove_duplicates(std::vector<proto::ShardState>& states);
+[[nodiscard]] std::vector<std::string> remove_duplicates(std::vector<proto::ShardState>& states,
+                                                         const Arrivals& arrivals);
 
 }  // namespace nimbara

@@ -33,7 +33,7 @@ const FieldNames& get_handled_fields() {
         "sessions", "map", "latest_steps", "shard_sequences", "recovery_ids", "cursors",
         "revoked_credentials",
         // Refused:
-        "is_fenced", "surviving_index"}},
+        "is_fenced", "surviving_index", "surviving_term"}},
       {proto::SealedGroup::descriptor(),
        {"destination_shard", "destination_partition", "covered_slot", "objects", "sequence",
         "is_recovery_account"}},

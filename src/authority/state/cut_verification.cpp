@@ -7,6 +7,7 @@
 
 #include "core/planted_bugs.h"
 #include "protocol/codec/districts.h"
+#include "protocol/codec/observations.h"
 
 namespace nimbara {
 namespace {
@@ -49,6 +50,25 @@ std::uint64_t count_unimported_releases(const proto::ShardDependencies& source,
 LogIndex get_last_served_index(const ShardMetadata& metadata) {
   return metadata.transfers.is_fenced ? metadata.transfers.surviving_index
                                       : LogIndex{metadata.lineage.last_record().index()};
+}
+
+proto::ObserveShard get_served_position(const ShardMetadata& metadata) {
+  const TransferState& transfers = metadata.transfers;
+  return make_observation(
+      metadata.definition ? metadata.definition->shard() : 0,
+      transfers.is_fenced ? to_number(transfers.surviving_term) : metadata.lineage.leader_term(),
+      to_number(get_last_served_index(metadata)));
+}
+
+// A log with a record of a later term has every saved record of the earlier terms. A log that ends
+// in an earlier term may have unsaved records at the observed index.
+bool has_observed_record(const ShardMetadata& subject, const proto::ObserveShard& observation) {
+  const proto::ObserveShard position = get_served_position(subject);
+  if (observation.term() != 0 && position.term() != observation.term())
+    return position.term() > observation.term();
+  // The index of a feed may be that of an entry of Raft itself.
+  return (subject.transfers.is_fenced ? position.index() : to_number(subject.index)) >=
+         observation.index();
 }
 
 proto::Record make_observation(ShardId shard, LogIndex index) {
@@ -95,8 +115,6 @@ std::vector<std::string> list_cut_gaps(const ShardMetadata& subject, ShardId dep
     add_gap(subtract_saturating(dependencies.last_released_message(), own.last_imported()),
             "the import of messages", "released");
   }
-  add_gap(subtract_saturating(other.observed_index(), to_number(get_last_served_index(subject))),
-          "records", "read for a key claim");
   if (ShardId{subject.definition->shard()} == directory_shard) {
     add_gap(subtract_saturating(dependencies.definition_version(), subject.definition->version()),
             "versions of the definition", "copied");
@@ -107,6 +125,15 @@ std::vector<std::string> list_cut_gaps(const ShardMetadata& subject, ShardId dep
                                          0;
                                 }),
           "earlier forced recoveries", "recorded");
+  const proto::ObserveShard position = get_served_position(subject);
+  add_gap(subtract_saturating(other.observed_index(), position.index()), "records",
+          "read for a key claim or another decision");
+  // The survivor's unsaved records may have reached the same counts as the lost ones.
+  if (gaps.empty() && other.observed_term() > position.term()) {
+    gaps.push_back(fmt::format(
+        "shard {} lacks records of term {} that shard {} has read (its log ends in term {})",
+        subject.definition->shard(), other.observed_term(), to_number(dependent), position.term()));
+  }
   // Its FenceLostRecords has skipped the sequences that would show a lost export.
   if (subject.transfers.is_fenced && subject.transfers.recovery_ids.empty()) {
     gaps.push_back(fmt::format("shard {} has not finished a forced recovery of release 0.4.0",

@@ -13,6 +13,12 @@ namespace nimbara {
 // because the later ones reuse the indexes of lost records.
 [[nodiscard]] LogIndex get_last_served_index(const ShardMetadata& metadata);
 
+// Returns the term and the index of that record.
+[[nodiscard]] proto::ObserveShard get_served_position(const ShardMetadata& metadata);
+// Returns whether the log of `subject` has the saved record at the position of `observation`.
+[[nodiscard]] bool has_observed_record(const ShardMetadata& subject,
+                                       const proto::ObserveShard& observation);
+
 // Returns an ObserveShard record. `index` is a result of get_last_served_index in `shard`.
 [[nodiscard]] proto::Record make_observation(ShardId shard, LogIndex index);
 

@@ -4,7 +4,8 @@
 
 namespace nimbara {
 
-void extend_lineage(LogIndex index, const proto::Record& record, proto::LogLineage& lineage) {
+void extend_lineage(LogIndex index, const proto::Record& record, Rules rules,
+                    proto::LogLineage& lineage) {
   constexpr int max_recovery_count = 256;
   const std::uint64_t previous_term = lineage.leader_term();
   const std::uint64_t term = record.leader_term() != 0 ? record.leader_term() : previous_term;
@@ -19,9 +20,21 @@ void extend_lineage(LogIndex index, const proto::Record& record, proto::LogLinea
     proto::LogLineage::Recovery& recovery = *recoveries.Add();
     *recovery.mutable_previous_record() = lineage.last_record();
     *recovery.mutable_first_record() = position;
+    if (rules.saves_recovery_terms) recovery.set_term(term);
   }
   lineage.set_leader_term(term);
   *lineage.mutable_last_record() = position;
+}
+
+void restart_terms(proto::ShardState& state) {
+  for (proto::ShardSequences& sequences : *state.mutable_shard_sequences()) {
+    sequences.clear_observed_term();
+    sequences.clear_fence_term();
+  }
+  if (state.lineage().leader_term() == 0) return;
+  state.mutable_lineage()->set_leader_term(1);
+  for (proto::LogLineage::Recovery& recovery : *state.mutable_lineage()->mutable_recoveries())
+    recovery.clear_term();
 }
 
 }  // namespace nimbara

@@ -196,6 +196,7 @@ TransferState load_transfer_state(const proto::ShardState& state) {
   }
   transfers.is_fenced = state.is_fenced();
   transfers.surviving_index = LogIndex{state.surviving_index()};
+  transfers.surviving_term = Term{state.surviving_term()};
   transfers.recovery_ids.assign(state.recovery_ids().begin(), state.recovery_ids().end());
   load_outbox(state, transfers);
   return transfers;
@@ -204,6 +205,7 @@ TransferState load_transfer_state(const proto::ShardState& state) {
 void store_transfer_state(const TransferState& transfers, proto::ShardState& state) {
   state.set_is_fenced(transfers.is_fenced);
   state.set_surviving_index(to_number(transfers.surviving_index));
+  state.set_surviving_term(to_number(transfers.surviving_term));
   state.mutable_recovery_ids()->Assign(transfers.recovery_ids.begin(),
                                        transfers.recovery_ids.end());
   for (const auto& [key, group] : transfers.sealed_groups) *state.add_sealed_groups() = *group;

@@ -47,9 +47,10 @@ struct TransferState {
   SharedIdMap<std::string> remote_keys;     // ShardState.remote_keys.
   std::set<std::uint64_t> open_key_claims;  // ShardState.open_key_claims.
   std::vector<proto::KeyClaimNotice> contested_key_claims;
-  // These three are as in ShardState.
+  // These four are as in ShardState.
   bool is_fenced = false;
   LogIndex surviving_index{};
+  Term surviving_term{};
   std::vector<std::uint64_t> recovery_ids;
 
   [[nodiscard]] const proto::ShardSequences& get_sequences(ShardId shard) const;

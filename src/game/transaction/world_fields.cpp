@@ -24,7 +24,7 @@ proto::Value get_world_field(const Transaction& transaction, const proto::FieldD
 }
 
 void set_world_field(Transaction& transaction, const proto::FieldDefinition& field,
-                     const proto::Value& value) {
+                     const proto::Value& value, std::uint64_t version) {
   require_within_limit(value.ByteSizeLong() <= max_world_field_byte_count,
                        "world field '{}' would take {} bytes; the limit is {}", field.name(),
                        value.ByteSizeLong(), max_world_field_byte_count);
@@ -36,8 +36,7 @@ void set_world_field(Transaction& transaction, const proto::FieldDefinition& fie
   proto::WorldField& assignment = *transaction.get_record().add_world_fields();
   assignment.set_name(field.name());
   assignment.set_value(value.SerializeAsString());
-  assignment.set_version(std::max<std::uint64_t>(
-      min_version, std::max<std::int64_t>(0, transaction.get_world_time_us())));
+  assignment.set_version(std::max(min_version, version));
 }
 
 }  // namespace nimbara::game

@@ -9,6 +9,6 @@ namespace nimbara::game {
                                            const proto::FieldDefinition& field);
 // `value` has the field's type, or is nil for its default. Throws Refusal.
 void set_world_field(Transaction& transaction, const proto::FieldDefinition& field,
-                     const proto::Value& value);
+                     const proto::Value& value, std::uint64_t version);
 
 }  // namespace nimbara::game

@@ -190,9 +190,13 @@ void FramePublisher::send_frame(const FramePlan& plan, const Object& character,
   }
   const ClientWorldFields& world_fields = context_.definition.get_world_fields();
   if (plan.is_first_frame) sent_world_field_change_count_ = 0;
-  if (std::exchange(sent_world_field_change_count_, world_fields.get_change_count()) !=
-      world_fields.get_change_count())
-    frame.set_world_fields(world_fields.get_encoding());
+  // They wait like the outer tiers, unless a result in this frame may be that of their assignment.
+  if (sent_world_field_change_count_ != world_fields.get_change_count() &&
+      (!plan.is_throttled || private_view_.has_unsent_results(character))) {
+    world_fields.write_fields(accepts_partial_world_fields_ ? sent_world_field_change_count_ : 0,
+                              frame);
+    sent_world_field_change_count_ = world_fields.get_change_count();
+  }
   positions_.erase_reached_positions();
   view_.write_frame(scratch.workspace, plan, character, *viewpoint_, frame);
   if (plan.is_first_frame && !is_resumed_ && !context_.feeds.world.has_private_state(character))

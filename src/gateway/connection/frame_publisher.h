@@ -40,6 +40,10 @@ class FramePublisher {
   [[nodiscard]] bool is_view_complete(Instant now);
   [[nodiscard]] bool can_send_welcome(const Object& character) const;
   void allow_incomplete_inventory() { allows_incomplete_inventory_ = true; }
+  void accept_partial_world_fields() { accepts_partial_world_fields_ = true; }
+  [[nodiscard]] bool is_showing_shard(ShardId shard) const {
+    return std::ranges::count(subscription_.get_shards(), shard) > 0;
+  }
   // Subscribes to the view of `character`, or closes the channel if that is refused. A login's
   // first subscription waits while the feed has a backlog of snapshots.
   void follow_character(const Object& character);
@@ -75,6 +79,7 @@ class FramePublisher {
   bool can_spectate_;
   bool is_resumed_ = false;  // The client has private state from an earlier connection.
   bool allows_incomplete_inventory_ = false;
+  bool accepts_partial_world_fields_ = false;
   bool is_established_ = false;
   const Object* round_character_ = nullptr;  // From prepare_round until the end of that round.
   const Object* viewpoint_ = nullptr;  // Likewise: the character, or the one that it spectates.

@@ -29,6 +29,9 @@ class FrameSummary {
     activation.set_character_tick(to_number(character_tick_));
     return activation;
   }
+  [[nodiscard]] LogIndex get_shown_index(ShardId shard) const {
+    return LogIndex{resume_point_.get_index(to_number(shard))};
+  }
   [[nodiscard]] bool is_view_stalled() const { return is_view_stalled_; }
   [[nodiscard]] bool has_inspection_ended() const { return has_inspection_ == false; }
 

@@ -1,5 +1,6 @@
 #include "gateway/connection/login_admission.h"
 
+#include "core/recovery_term.h"
 #include "game/actions/login.h"
 #include "game/actions/users.h"
 #include "gateway/connection/account_requests.h"
@@ -81,6 +82,7 @@ void LoginAdmission::handle_reply(const proto::AccountReply& reply, PlayerChanne
   if (const auto* character = find_row_character(row, character_);
       character != nullptr && row.version() > user_copy_.version()) {
     user_copy_ = make_user_copy(row, *character);
+    *user_copy_.mutable_observation() = reply.observation();
   }
   if (channel.is_closed()) return;
   if (state_ == State::lookup || state_ == State::admitted) return;
@@ -95,7 +97,16 @@ void LoginAdmission::handle_reply(const proto::AccountReply& reply, PlayerChanne
   } else if (reply.needs_no_slot() || ObjectId{reply.slot().character()} == character_) {
     state_ = State::admitted;
     ticket_ = reply.has_slot() ? std::optional(reply.slot().ticket()) : std::nullopt;
+    observation_ = reply.observation();
   }
+}
+
+void LoginAdmission::check_directory_term(Term term) {
+  const auto is_stale = [&](const proto::ObserveShard& observation) {
+    return observation.term() != 0 && has_recovery_between(observation.term(), to_number(term));
+  };
+  if (is_stale(user_copy_.observation())) user_copy_.Clear();
+  if (state_ == State::admitted && is_stale(observation_)) state_ = State::requesting;
 }
 
 void LoginAdmission::repeat_registration(const proto::AccountReply& reply) {

@@ -23,10 +23,13 @@ class LoginAdmission {
   [[nodiscard]] std::optional<std::uint64_t> get_ticket() const { return ticket_; }
   // Returns the copy of the user's row that the character must save before its login, or null.
   [[nodiscard]] const proto::UserCopy* find_newer_copy(const Object& character) const;
+  [[nodiscard]] const proto::ObserveShard& get_observation() const { return observation_; }
   // Requires is_queued.
   [[nodiscard]] proto::QueueStatus make_queue_status(const GatewayContext& context) const;
 
   void send_request_if_due(GatewayContext& context, const PlayerChannel& channel, Instant now);
+  // Asks again if a forced recovery before `term` of shard 0 may have lost the slot or the row.
+  void check_directory_term(Term term);
   void expire_request() { request_time_ = Instant::min(); }
   // Both close the channel if the login has no character. `reply` lists at least one.
   void handle_reply(const proto::AccountReply& reply, PlayerChannel& channel, Instant now);
@@ -60,6 +63,7 @@ class LoginAdmission {
   proto::UserCopy user_copy_;
   Instant request_time_ = Instant::min();
   std::optional<std::uint64_t> ticket_;
+  proto::ObserveShard observation_;  // As in the reply that has admitted the login.
   std::optional<std::uint64_t> spent_ticket_;
   proto::AccountReply::Queued queue_entry_;
   // The slot of the login that this one would end, and the bytes sent before it was known.

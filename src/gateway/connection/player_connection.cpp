@@ -247,6 +247,7 @@ void PlayerConnection::handle_hello(const proto::ToGateway::Hello& hello, Instan
         make_message_limiter(context_.options.limits.privileged_rate_factor, now);
   }
   client_.login_id = hello.login_id();
+  client_.accepts_partial_world_fields = hello.accepts_partial_world_fields();
   if (hello.follows_advice()) {
     client_.advice_mode = hello.accepts_redirect() ? AdviceMode::redirect : AdviceMode::advice;
   }
@@ -354,6 +355,7 @@ PlayerSession& PlayerConnection::make_session(const TokenClaims& claims,
   PlayerSession& session =
       session_.emplace(context_, channel_, client_.admission, claims, client_.proof,
                        client_.login_id, activation, client_.advice_mode);
+  if (client_.accepts_partial_world_fields) session.accept_partial_world_fields();
   redundancy_.emplace(context_, channel_, session);
   return session;
 }

@@ -21,6 +21,7 @@ struct ClientState {
   std::optional<proto::SessionProof> proof;
   bool is_proof_unsigned = false;
   std::uint32_t login_id = 0;
+  bool accepts_partial_world_fields = false;
   LoginAdmission admission{};
   AdviceMode advice_mode = AdviceMode::none;
   std::optional<ShardId> pinged_shard;

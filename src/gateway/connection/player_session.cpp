@@ -4,6 +4,7 @@
 #include "game/transaction/objects.h"
 #include "gateway/connection/access_control.h"
 #include "protocol/codec/area_keys.h"
+#include "protocol/codec/districts.h"
 
 namespace nimbara::gateway {
 namespace {
@@ -149,6 +150,8 @@ void PlayerSession::advance_session(Instant now) {
   if (now < get_advance_time()) return;
   claim_character();
   if (!get_proof() || lookup_.get_id() == ObjectId{}) {
+    if (!get_proof())
+      admission_.check_directory_term(context_.feeds.links.get_term(directory_shard));
     admission_.send_request_if_due(context_, channel_, now);
     if (admission_.get_character() == ObjectId{}) return;
     if (lookup_.get_id() != admission_.get_character())
@@ -176,6 +179,16 @@ bool PlayerSession::try_complete_join(Instant now) {
 void PlayerSession::check_record_loss(Instant now) {
   if (!get_proof() || !lookup_.detect_record_loss(inputs_.get_queue().get_applied_sequence(), now))
     return;
+  expire_after_record_loss();
+}
+
+void PlayerSession::handle_forced_recovery(ShardId shard, LogIndex surviving_index) {
+  if (frames_.is_established() && (shard == get_shard() || frames_.is_showing_shard(shard)) &&
+      channel_.get_frame_summary().get_shown_index(shard) > surviving_index)
+    expire_after_record_loss();
+}
+
+void PlayerSession::expire_after_record_loss() {
   channel_.close_connection(CloseMessage::REASON_EXPIRED,
                             "the log has lost records that this session has seen");
 }
@@ -248,8 +261,10 @@ void PlayerSession::advance_login(Instant now) {
   const std::uint64_t login_epoch = character->data->input().login_epoch();
   proto::Input::Login& login = *inputs_.make_input_writer(login_epoch).add_input().mutable_login();
   login_.write_request(*character, login);
-  if (const std::optional<std::uint64_t> ticket = admission_.get_ticket())
+  if (const std::optional<std::uint64_t> ticket = admission_.get_ticket()) {
     login.set_ticket(*ticket);
+    *login.mutable_ticket_observation() = admission_.get_observation();
+  }
 }
 
 void PlayerSession::forward_inputs(Instant now) {

@@ -75,6 +75,9 @@ class PlayerSession {
   [[nodiscard]] bool try_complete_join(Instant now);
   // Ends the session if a forced recovery or a restore has undone what its client has seen.
   void check_record_loss(Instant now);
+  // Likewise, before the first update from a shard that has only the records to surviving_index.
+  void handle_forced_recovery(ShardId shard, LogIndex surviving_index);
+  void accept_partial_world_fields() { frames_.accept_partial_world_fields(); }
   // Tells the client of the gateways that suit its character, if they have changed.
   void send_advice();
   // Call it after send_advice.
@@ -102,6 +105,7 @@ class PlayerSession {
   void forward_inputs(Instant now);
   [[nodiscard]] const Object* find_controlled_character();
   void forward_immediate_logout();
+  void expire_after_record_loss();
 
   GatewayContext& context_;
   PlayerChannel& channel_;

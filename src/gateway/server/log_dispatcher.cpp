@@ -13,6 +13,8 @@ void LogDispatcher::handle_message(ShardFeed& feed, ConnectionId connection,
   const auto [has_leader_changed, message] = feed.receive_message(connection, bytes, now);
   if (has_leader_changed) {
     feed.monitor.record_leader_change(now);
+    if (const auto index = feed.link.find_surviving_index(feed.subscription.get_term()))
+      handle_forced_recovery(feed.shard, *index);
     feed.subscription.resubscribe();
     expire_requests(feed.shard);
     if (feed.shard == directory_shard) connections_.expire_account_requests();
@@ -24,7 +26,7 @@ void LogDispatcher::handle_message(ShardFeed& feed, ConnectionId connection,
   if (message->has_account_reply()) handle_account_reply(message->account_reply());
   for (const proto::Input& login : message->inputs().inputs()) handle_refused_login(login);
   if (message->has_world_fields())
-    context_.definition.get_world_fields().merge_fields(message->world_fields());
+    context_.definition.get_world_fields().install_fields(feed.shard, message->world_fields());
   if (message->has_gateway_directory())
     context_.load.advisor.install_directory(message->gateway_directory());
   if (message->has_trail_reply())
@@ -88,6 +90,15 @@ void LogDispatcher::handle_refused_login(const proto::Input& login) {
     if (session.get_character() == ObjectId{login.character()}) session.refuse_login();
   });
   can_joining_advance_ = true;
+}
+
+void LogDispatcher::handle_forced_recovery(ShardId shard, LogIndex surviving_index) {
+  if (shard == directory_shard) context_.feeds.links.accept_any_directory_definition();
+  for (const ConnectionState state : ConnectionTable::session_states) {
+    connections_.visit_sessions(state, [&](PlayerSession& session) {
+      session.handle_forced_recovery(shard, surviving_index);
+    });
+  }
 }
 
 void LogDispatcher::expire_requests(ShardId shard) {

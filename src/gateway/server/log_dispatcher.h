@@ -31,6 +31,7 @@ class LogDispatcher {
   void install_definition(const proto::WorldDefinition& definition);
   void handle_account_reply(const proto::AccountReply& reply);
   void handle_refused_login(const proto::Input& login);
+  void handle_forced_recovery(ShardId shard, LogIndex surviving_index);
   void expire_requests(ShardId shard);
   void resend_after_arrivals(Instant now);
 

@@ -50,7 +50,9 @@ ShardLinks::ShardLinks(Environment& environment, const std::vector<std::string>&
 }
 
 bool ShardLinks::install_definition(const proto::WorldDefinition& definition) {
-  if (definition.version() < get_layout().version()) return false;
+  const bool is_recovered = ShardId{definition.shard()} == directory_shard &&
+                            std::exchange(may_have_lost_definition_, false);
+  if (definition.version() < get_layout().version() && !is_recovered) return false;
   if (!std::exchange(has_definition_, true) && definition.districts_size() > 1) {
     auto node = get_feeds().extract(ShardId{});
     node.key() = node.mapped().shard = ShardId{definition.shard()};
@@ -92,6 +94,11 @@ LogIndex ShardLinks::get_index(ShardId shard) const {
   if (const ShardFeed* feed = find_feed(shard)) return feed->subscription.get_index();
   const auto entry = checked_indexes_.find(shard);
   return entry == checked_indexes_.end() ? LogIndex{} : entry->second;
+}
+
+Term ShardLinks::get_term(ShardId shard) const {
+  const ShardFeed* feed = find_feed(shard);
+  return feed == nullptr ? Term{} : feed->link.get_leader_term();
 }
 
 std::vector<ShardId> ShardLinks::check_links(Instant now) {

@@ -65,6 +65,10 @@ class ShardLinks {
   [[nodiscard]] const std::map<ShardId, ShardFeed>& get_feeds() const { return pool_.get_links(); }
   // Returns the highest index that a link to `shard` has reached, also a dropped one.
   [[nodiscard]] LogIndex get_index(ShardId shard) const;
+  // Returns 0 for a shard without a link.
+  [[nodiscard]] Term get_term(ShardId shard) const;
+  // After a forced recovery of shard 0, its next definition replaces one of a higher version.
+  void accept_any_directory_definition() { may_have_lost_definition_ = true; }
   [[nodiscard]] Instant get_time() const { return environment_.get_time(); }
 
   // Redials silent leaders and drops idle links. Returns the shards of the latter.
@@ -91,6 +95,7 @@ class ShardLinks {
   Duration late_read_interval_{};  // The interval before that read if it was long, and otherwise 0.
   Instant next_urgent_read_time_;  // No work is interrupted for a read before this time.
   bool has_definition_ = false;
+  bool may_have_lost_definition_ = false;
   // The index of each link at its latest check_links.
   std::map<ShardId, LogIndex> checked_indexes_;
   std::map<ShardId, Term> checked_terms_;

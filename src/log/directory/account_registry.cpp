@@ -1,5 +1,6 @@
 #include "log/directory/account_registry.h"
 
+#include "authority/state/cut_verification.h"
 #include "log/directory/account_characters.h"
 #include "protocol/codec/accounts.h"
 #include "protocol/codec/districts.h"
@@ -86,6 +87,8 @@ bool AccountRegistry::answer_request(ConnectionId connection, const proto::Accou
                                      bool is_city_full, Instant now) {
   const AccountState state = read_account(authority_.get_state(), request.account());
   proto::FromReplica message = make_account_reply(request.account(), request.request(), state);
+  *message.mutable_account_reply()->mutable_observation() =
+      get_served_position(authority_.get_metadata());
   proto::AccountReply& reply = *message.mutable_account_reply();
   reply.set_index(to_number(authority_.get_metadata().index));
   if (!state.is_row_complete()) users_.request_completion(request.account(), /*may_wake=*/true);

@@ -12,6 +12,7 @@
 // online character had a slot. A leader that inherits a later version repeats the count.
 #include "log/directory/slot_allocator.h"
 
+#include "authority/state/cut_verification.h"
 #include "log/directory/account_characters.h"
 #include "protocol/codec/districts.h"
 #include "protocol/codec/player_limits.h"
@@ -159,6 +160,8 @@ void SlotAllocator::handle_applied(const proto::ChangePlayerSlots& change, Insta
     // An erasure may have removed the account, which the repeated request then learns.
     if (message.account_reply().character() == 0) continue;
     *message.mutable_account_reply()->mutable_slot() = granted;
+    *message.mutable_account_reply()->mutable_observation() =
+        get_served_position(authority_.get_metadata());
     peers_.send(login->requester.connection, message);
   }
 }

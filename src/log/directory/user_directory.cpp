@@ -1,6 +1,7 @@
 #include "log/directory/user_directory.h"
 
 #include "authority/apply/user_applier.h"
+#include "authority/state/cut_verification.h"
 #include "core/check.h"
 #include "protocol/codec/accounts.h"
 #include "protocol/codec/districts.h"
@@ -47,6 +48,7 @@ void add_query_entries(const AccountState& state, const CharacterReports& report
     entry.set_character(to_number(id));
     if (character == nullptr) continue;
     *entry.mutable_copy() = make_user_copy(state.row, *character);
+    *entry.mutable_copy()->mutable_observation() = get_served_position(authority_.get_metadata());
     entry.set_deletion_claims(character->deletion().claims());
   }
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "authority/state/cut_verification.h"
 #include "core/planted_bugs.h"
 
 namespace nimbara::shard {
@@ -45,6 +46,11 @@ OutboxSender::OutboxSender(const Authority& authority, ShardLinks& links, Record
   for (const auto& [key, group] : transfers_.sealed_groups) shards.insert(key.destination);
   for (const auto& [key, message] : transfers_.forwarded_messages) shards.insert(key.destination);
   for (const ShardId shard : shards) restart_destination(shard);
+  for (const auto& [shard, sequences] : transfers_.sequences) {
+    if (sequences.observed_term() == 0 &&
+        (sequences.last_forwarded() != 0 || sequences.last_sealed_group() != 0))
+      destinations_[shard].needs_position = true;
+  }
 }
 
 void OutboxSender::handle_applied(const ApplyResult& result) {
@@ -81,6 +87,7 @@ void OutboxSender::handle_acknowledgment(ShardId shard, const proto::Release& im
   if (!destination.unacknowledged_byte_counts.empty()) {
     destination.unacknowledged_byte_counts.pop_front();
   }
+  destination.needs_position = false;
   destination.wait_start_time = destination.planted_unseal_time = Instant::max();
   proto::Release& release =
       destination.release ? *destination.release : destination.release.emplace();
@@ -124,6 +131,8 @@ Duration OutboxSender::get_longest_wait(Instant now) const {
 void OutboxSender::send_imports(ShardId shard, Destination& destination, Instant now) {
   if (destination.is_idle()) return;
   if (!links_.request_link(shard)) return;
+  if (destination.needs_position && destination.unacknowledged_byte_counts.empty())
+    send_position(shard, destination);
   while (!destination.unsent_entries.empty() && destination.has_window()) {
     proto::ShardMessage message;
     proto::Import& import = *message.mutable_import_entries() = take_import(destination);
@@ -136,6 +145,20 @@ void OutboxSender::send_imports(ShardId shard, Destination& destination, Instant
         std::min(destination.planted_unseal_time, now + planted_unseal_timeout);
     links_.send(shard, std::move(message));
   }
+}
+
+void OutboxSender::send_position(ShardId shard, Destination& destination) {
+  const proto::ShardDependencies route = describe_dependencies(authority_.get_metadata(), shard);
+  proto::ShardMessage message;
+  proto::Import::OutboxPosition& position =
+      *message.mutable_import_entries()->mutable_outbox_position();
+  position.set_preceding_message_sequence(route.last_released_message());
+  const auto unreleased_group = std::ranges::upper_bound(route.unreleased_groups(), 0U);
+  position.set_released_group_sequence(unreleased_group == route.unreleased_groups().end()
+                                           ? route.sequences().last_sealed_group()
+                                           : *unreleased_group - 1);
+  destination.unacknowledged_byte_counts.push_back(0);
+  links_.send(shard, std::move(message));
 }
 
 // A node gets one Grant for each record, so the groups of an import share their covered_slot.

@@ -31,18 +31,22 @@ class OutboxSender {
     std::deque<EntryKey> unsent_entries;
     std::deque<std::size_t> unacknowledged_byte_counts;  // The size of each import in flight.
     std::optional<proto::Release> release;               // Acknowledged, and not proposed yet.
+    // No leader of this release has answered on the route. A forced recovery of release 0.4.0 may
+    // have left the two shards' sequences apart, which would look like a lost import.
+    bool needs_position = false;
     Instant next_release_time;
     Instant next_group_scan_time;
     Instant wait_start_time = Instant::max();
     Instant planted_unseal_time = Instant::max();  // See core/planted_bugs.h.
 
     [[nodiscard]] bool is_idle() const {
-      return unsent_entries.empty() && unacknowledged_byte_counts.empty();
+      return unsent_entries.empty() && unacknowledged_byte_counts.empty() && !needs_position;
     }
     [[nodiscard]] bool has_window() const;
   };
 
   void send_imports(ShardId shard, Destination& destination, Instant now);
+  void send_position(ShardId shard, Destination& destination);
   [[nodiscard]] proto::Import take_import(Destination& destination) const;
   void write_outbox_position(ShardId shard, Instant now, proto::Import& import);
   void propose_release(ShardId shard, proto::Release release);

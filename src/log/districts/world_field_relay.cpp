@@ -17,7 +17,7 @@ proto::FromReplica make_message(const WorldFieldMap& fields) {
 }  // namespace
 
 void WorldFieldRelay::add_gateway(ConnectionId connection) {
-  if (gateways_.insert(connection).second && !get_fields().is_empty())
+  if (gateways_.insert(connection).second && get_fields().get_highest_version() != 0)
     peers_.send(connection, make_message(get_fields()));
 }
 
@@ -28,13 +28,23 @@ void WorldFieldRelay::handle_fields(const proto::WorldFields& fields) {
     proposed_fields_.merge_field(field);
     *record.mutable_merge_world_fields()->add_fields() = field;
   }
+  // The gateways of every shard must learn of a forced recovery.
+  const std::uint64_t known_epoch =
+      std::max(get_fields().get_epoch(), proposed_fields_.get_epoch());
+  proposed_fields_.reserve_version(fields.reserved_version());
+  if (proposed_fields_.get_epoch() > known_epoch)
+    record.mutable_merge_world_fields()->set_reserved_version(fields.reserved_version());
   if (record.has_merge_world_fields()) proposer_.propose(std::move(record));
 }
 
-void WorldFieldRelay::handle_applied() {
+void WorldFieldRelay::handle_applied(const proto::Record& record) {
   const std::uint64_t change_count = get_fields().get_change_count();
   if (std::exchange(sent_change_count_, change_count) == change_count) return;
-  relay_time_ = {};
+  for (const proto::Transaction& transaction : record.session_record().batch().transactions()) {
+    for (const proto::WorldField& field : transaction.world_fields())
+      relayed_fields_.merge_field(field);
+  }
+  has_unsent_assignment_ |= record.has_session_record();
   const proto::FromReplica message = make_message(get_fields());
   for (const auto& [id, session] : authority_.get_metadata().sessions) sessions_.send(id, message);
   for (const ConnectionId gateway : gateways_) peers_.send(gateway, message);
@@ -42,16 +52,17 @@ void WorldFieldRelay::handle_applied() {
 
 Instant WorldFieldRelay::poll(Instant now) {
   if (get_fields().is_empty()) return Instant::max();
-  if (now < relay_time_) return relay_time_;
+  if (!std::exchange(has_unsent_assignment_, false) && now < repeat_time_) return repeat_time_;
   const proto::WorldDefinition& definition = *authority_.get_metadata().definition;
-  const bool is_directory = ShardId{definition.shard()} == directory_shard;
   proto::ShardMessage message;
-  *message.mutable_world_fields() = get_fields().to_proto();
+  *message.mutable_world_fields() = relayed_fields_.to_proto();
   for (ShardId shard{}; to_number(shard) < get_shard_count(definition);
        shard = get_successor(shard)) {
-    if (is_directory != (shard == directory_shard)) links_.send(shard, message);
+    if (shard != ShardId{definition.shard()}) links_.send(shard, message);
   }
-  return relay_time_ = now + repeat_interval;
+  if (now < repeat_time_) return repeat_time_;
+  relayed_fields_ = get_fields();
+  return repeat_time_ = now + repeat_interval;
 }
 
 }  // namespace nimbara::shard

@@ -1,5 +1,5 @@
-// Passes the saved world fields to the shard's nodes and gateways, and through shard 0 to the other
-// shards, which save them too.
+// Passes the saved world fields to the shard's nodes and gateways, and to every other shard, which
+// saves them too.
 #pragma once
 
 #include "log/peers/shard_links.h"
@@ -23,7 +23,7 @@ class WorldFieldRelay {
   void handle_disconnect(ConnectionId connection) { gateways_.erase(connection); }
   // For the fields of another shard.
   void handle_fields(const proto::WorldFields& fields);
-  void handle_applied();
+  void handle_applied(const proto::Record& record);
   // Only for a city with several shards.
   [[nodiscard]] Instant poll(Instant now);
 
@@ -40,7 +40,11 @@ class WorldFieldRelay {
   std::set<ConnectionId> gateways_;
   WorldFieldMap proposed_fields_;
   std::uint64_t sent_change_count_ = get_fields().get_change_count();
-  Instant relay_time_;
+  // It gets another shard's assignment at least one repetition late. That shard sends it itself,
+  // and a shard that took it from this one would depend on this one's log.
+  WorldFieldMap relayed_fields_ = get_fields();
+  bool has_unsent_assignment_ = false;
+  Instant repeat_time_;
 };
 
 }  // namespace nimbara::shard

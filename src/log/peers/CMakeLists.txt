@@ -1,2 +1,2 @@
-nimbara_add_library(log_peers nimbara_authority_apply nimbara_coordinator nimbara_core
-  nimbara_log_client nimbara_objects nimbara_protocol)
+nimbara_add_library(log_peers nimbara_authority_apply nimbara_authority_state nimbara_coordinator
+  nimbara_core nimbara_log_client nimbara_objects nimbara_protocol)

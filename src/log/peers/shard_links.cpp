@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "authority/state/cut_verification.h"
 #include "protocol/codec/districts.h"
 
 namespace nimbara::shard {
@@ -185,6 +186,9 @@ std::string ShardLinks::serialize_message(ShardId destination, proto::ShardMessa
   const TransferState& transfers = authority_.get_metadata().transfers;
   message.set_recovery_count(transfers.recovery_ids.size());
   message.set_is_fenced(transfers.is_fenced);
+  const proto::ObserveShard position = get_served_position(authority_.get_metadata());
+  message.set_term(position.term());
+  message.set_index(position.index());
   return message.SerializeAsString();
 }
 

@@ -7,6 +7,7 @@
 #include "core/process.h"
 #include "log/peers/leader_clock.h"
 #include "log/pipeline/record_log.h"
+#include "protocol/codec/observations.h"
 
 namespace nimbara::shard {
 
@@ -25,6 +26,8 @@ class RecordProposer {
   // Call it for every applied record.
   void handle_applied();
 
+  // The next record saves what is added to it.
+  [[nodiscard]] ObservationTracker& get_observations() { return observations_; }
   [[nodiscard]] std::int64_t get_world_time_us() const {
     return get_world_time_us(environment_.get_time());
   }
@@ -58,6 +61,7 @@ class RecordProposer {
   std::deque<std::size_t> unapplied_byte_counts_;  // By record.
   std::size_t unapplied_byte_count_ = 0;
   std::vector<std::string> waiting_records_;
+  ObservationTracker observations_;
   bool has_stamped_record_ = false;
   Step collected_step_;
   int missing_batch_count_ = 0;

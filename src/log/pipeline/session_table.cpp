@@ -71,6 +71,7 @@ void SessionTable::handle_applied(const proto::Record& record, const ApplyResult
   if (quarantine_.handle_applied(record, result, authority_.get_metadata().definition->version())) {
     for (const auto& [session, connection] : connections_) send_quarantine(connection);
   }
+  if (record.has_fence_shard()) broadcast_observations();
   if (result.has_map_changed) broadcast_map();
   if (result.has_definition_changed) broadcast_definition();
   queue_grants(result);
@@ -88,6 +89,25 @@ void SessionTable::set_restrictions(proto::GrowthRestrictions restrictions) {
   proto::FromReplica message;
   *message.mutable_restrictions() = restrictions_ = std::move(restrictions);
   for (const auto& [session, connection] : connections_) peers_.send(connection, message);
+}
+
+void SessionTable::broadcast_observations() {
+  const std::optional<proto::FromReplica> message = describe_observations();
+  if (!message) return;
+  const std::string bytes = message->SerializeAsString();
+  if (std::exchange(broadcast_observations_, bytes) == bytes) return;
+  for (const auto& [session, connection] : connections_) peers_.send_serialized(connection, bytes);
+}
+
+std::optional<proto::FromReplica> SessionTable::describe_observations() const {
+  proto::FromReplica message;
+  proto::Observations& observations = *message.mutable_observations();
+  proposer_.get_observations().append_all_positions(*observations.mutable_positions());
+  for (const auto& [shard, sequences] : authority_.get_metadata().transfers.sequences) {
+    if (sequences.fence_term() != 0)
+      *observations.add_fences() = make_observation(to_number(shard), sequences.fence_term(), 0);
+  }
+  return observations.ByteSizeLong() == 0 ? std::nullopt : std::optional(message);
 }
 
 SessionId SessionTable::get_session(ConnectionId connection) const {
@@ -210,6 +230,7 @@ void SessionTable::attach_session(ConnectionId connection, const proto::Attach& 
     *reply.mutable_world_fields() = metadata.world_fields.to_proto();
     peers_.send(connection, reply);
   }
+  if (const auto observations = describe_observations()) peers_.send(connection, *observations);
   if (!get_quarantine().entries().empty()) send_quarantine(connection);
 
   new_attachments_.push_back(session);

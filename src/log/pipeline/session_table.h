@@ -50,6 +50,8 @@ class SessionTable {
   // For other stages. Returns null unless the session is attached.
   [[nodiscard]] std::shared_ptr<SharedConnection> find_channel(SessionId session);
 
+  // Every node gets the proposer's observations and the saved fences, now and when it attaches.
+  void broadcast_observations();
   // Every node gets them, now if they have changed, and when it attaches.
   void set_restrictions(proto::GrowthRestrictions restrictions);
   [[nodiscard]] const proto::GrowthRestrictions& get_restrictions() const { return restrictions_; }
@@ -66,6 +68,8 @@ class SessionTable {
                            bool is_drained = false);
   [[nodiscard]] bool can_await_heartbeat(const proto::BatchHeader& header) const;
   void send_saved(SessionId session);
+  // Returns nothing if there is neither an observation nor a fence.
+  [[nodiscard]] std::optional<proto::FromReplica> describe_observations() const;
   void send_quarantine(ConnectionId connection);
   void broadcast_map();
   void broadcast_definition();
@@ -87,6 +91,7 @@ class SessionTable {
   std::vector<SessionId> new_attachments_;
   std::vector<SessionId> attachment_changes_;
   proto::GrowthRestrictions restrictions_;
+  std::string broadcast_observations_;  // The latest such message.
   HandlerQuarantine quarantine_;
 };
 

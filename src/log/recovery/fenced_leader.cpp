@@ -90,6 +90,7 @@ void FencedLeader::send_requests() {
   const std::vector<std::uint64_t>& ids = metadata.transfers.recovery_ids;
   proto::ShardMessage message;
   message.mutable_fence_request()->mutable_recovery_ids()->Assign(ids.begin(), ids.end());
+  message.mutable_fence_request()->set_term(to_number(term_));
   for (const ShardId shard : awaited_shards_) links_.send(shard, message);
 }
 

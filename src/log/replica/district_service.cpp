@@ -1,5 +1,6 @@
 #include "log/replica/district_service.h"
 
+#include "log/recovery/dependency_recorder.h"
 #include "protocol/codec/districts.h"
 
 namespace nimbara::shard {
@@ -11,6 +12,7 @@ DistrictService::DistrictService(Environment& environment, const Authority& auth
                                  const coordinator::Coordinator& coordinator)
     : environment_(environment),
       authority_(authority),
+      proposer_(proposer),
       sessions_(sessions),
       links_(environment, authority, peers, clock),
       definitions_(authority, log, links_, proposer),
@@ -52,8 +54,14 @@ void DistrictService::handle_index_request(const Request& request) {
                                request.message.index_request());
 }
 
+void DistrictService::handle_world_field_version_request(const Request& request) {
+  sequencer_.handle_node_request(sessions_.get_session(request.connection),
+                                 request.message.world_field_version_request().request_number());
+}
+
 void DistrictService::handle_shard_message(ConnectionId connection, const std::string& bytes) {
   if (auto request = links_.handle_request(connection, bytes)) {
+    record_dependency(*request, authority_.get_metadata(), proposer_, sessions_);
     handle_shard_request(connection, std::move(*request));
   }
 }
@@ -72,6 +80,7 @@ void DistrictService::handle_link_message(ConnectionId connection, std::string_v
     if (shard == directory_shard) pool_.schedule_report();
   }
   if (!answer) return;
+  record_dependency(*answer, authority_.get_metadata(), proposer_, sessions_);
   if (answer->has_imported_entries()) {
     outbox_.handle_acknowledgment(ShardId{answer->source_shard()}, answer->imported_entries());
   } else if (answer->has_definition()) {
@@ -86,6 +95,8 @@ void DistrictService::handle_link_message(ConnectionId connection, std::string_v
     searcher_.handle_answer(ShardId{answer->source_shard()}, answer->existence_answer());
   } else if (answer->has_shard_page()) {
     queries_.handle_shard_page(ShardId{answer->source_shard()}, answer->shard_page());
+  } else if (answer->has_previous_reservation()) {
+    sequencer_.handle_answer(ShardId{answer->source_shard()}, answer->previous_reservation());
   } else if (answer->has_placement() || answer->has_node_moves()) {
     pool_.handle_answer(*answer);
   }
@@ -107,6 +118,7 @@ void DistrictService::subscribe_components(RecordSubscribers& subscribers) {
   subscribers.subscribe(accounting, users_);
   subscribers.subscribe(accounting, filler_, {Record::kFillIndexes});
   subscribers.subscribe(before_grants, world_fields_);
+  subscribers.subscribe(after_grants, sequencer_);
   subscribers.subscribe(after_grants, imports_, {Record::kImportEntries});
   subscribers.subscribe(after_grants, definitions_);
   subscribers.subscribe(after_grants, keys_, {Record::kObserveShard});
@@ -124,7 +136,7 @@ Instant DistrictService::poll(Instant now) {
   const Instant local_deadline =
       std::min({user_migrator_.poll(now), character_reporter_.poll(now), slot_reporter_.poll(now),
                 slots_.poll(now), claims_.poll(now), filler_.poll(now), migrations_.poll(now),
-                queries_.poll(now)});
+                queries_.poll(now), sequencer_.poll(now)});
   if (get_shard_count(*authority_.get_metadata().definition) == 1) return local_deadline;
   relay_.poll();
   const Instant deadline =
@@ -141,6 +153,8 @@ void DistrictService::handle_shard_request(ConnectionId connection, proto::Shard
     relay_.handle_batch(request.events());
   } else if (request.has_world_fields()) {
     world_fields_.handle_fields(request.world_fields());
+  } else if (request.has_world_field_reservation()) {
+    sequencer_.handle_reservation(connection, source, request.world_field_reservation());
   } else if (request.has_restrictions()) {
     restrictions_.handle_restrictions(source, request.restrictions(), environment_.get_time());
   } else if (request.has_slot_query()) {

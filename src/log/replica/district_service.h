@@ -15,6 +15,7 @@
 #include "log/districts/target_locator.h"
 #include "log/districts/target_resolver.h"
 #include "log/districts/world_field_relay.h"
+#include "log/districts/world_field_sequencer.h"
 #include "log/peers/request.h"
 #include "log/pipeline/record_subscribers.h"
 #include "log/queries/index_filler.h"
@@ -38,6 +39,7 @@ class DistrictService {
   void handle_target_request(const Request& request);
   void handle_key_request(const Request& request);
   void handle_index_request(const Request& request);
+  void handle_world_field_version_request(const Request& request);
   // `bytes` is a ToReplica.shard_message.
   void handle_shard_message(ConnectionId connection, const std::string& bytes);
   void handle_disconnect(ConnectionId connection);
@@ -61,6 +63,7 @@ class DistrictService {
 
   Environment& environment_;
   const Authority& authority_;
+  RecordProposer& proposer_;
   SessionTable& sessions_;
   ShardLinks links_;
   DefinitionSync definitions_;
@@ -79,6 +82,7 @@ class DistrictService {
   CharacterReporter character_reporter_;
   EventRelay relay_;
   WorldFieldRelay world_fields_;
+  WorldFieldSequencer sequencer_{environment_, authority_, sessions_, links_, proposer_};
   RestrictionRelay restrictions_{authority_, links_};
   ImportReceiver imports_;
   QueryService queries_;

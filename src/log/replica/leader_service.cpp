@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "protocol/codec/districts.h"
+
 namespace nimbara::shard {
 
 LeaderService::LeaderService(Environment& environment, const Authority& authority, RecordLog& log,
@@ -26,6 +28,11 @@ LeaderService::LeaderService(Environment& environment, const Authority& authorit
     proto::Record activation;
     activation.mutable_activate_rules()->set_version(newest_rules_version);
     proposer_.propose(std::move(activation));
+  } else if (get_shard_count(*authority.get_metadata().definition) > 1) {
+    // Another shard's node may observe this term at once, so its first record depends on nothing.
+    proto::Record barrier;
+    barrier.mutable_read_barrier();
+    proposer_.propose(std::move(barrier));
   }
 }
 

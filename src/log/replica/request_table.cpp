@@ -56,6 +56,7 @@ constexpr RequestType request_types[]{
     {kAttach, nodes, &DistrictService::handle_attach, Admission::as_proposal},
     {kTargetRequest, nodes, &DistrictService::handle_target_request},
     {kIndexRequest, nodes, &DistrictService::handle_index_request},
+    {kWorldFieldVersionRequest, nodes, &DistrictService::handle_world_field_version_request},
     {kKeyRequest, readers, &DistrictService::handle_key_request, Admission::as_proposal},
 
     {kHello, replicas | readers, &ReplicaHandlers::handle_hello},

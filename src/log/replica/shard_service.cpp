@@ -360,6 +360,7 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
     if (const auto& definition = authority_.get_metadata().definition) {
       status.set_shard(definition->shard());
     }
+    *status.mutable_recoveries() = authority_.get_metadata().lineage.recoveries();
     for (const std::string& address : leadership_.replica_addresses) {
       status.add_replica_addresses(address);
     }

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "authority/state/cut_verification.h"
 #include "log_store/dump.h"
 #include "protocol/codec/districts.h"
 #include "storage/data_directory.h"
@@ -15,6 +16,19 @@ struct StoppedReplica {
   std::pair<Term, LogIndex> position;
   AuthoritySnapshot state;
 };
+
+// The records of a fence have a high term, but have served nothing.
+bool has_served_later(const StoppedReplica& replica, const StoppedReplica& other) {
+  const proto::ObserveShard position = get_served_position(replica.state.metadata);
+  const proto::ObserveShard other_position = get_served_position(other.state.metadata);
+  if (position.term() != other_position.term() && position.term() != 0 &&
+      other_position.term() != 0)
+    return position.term() > other_position.term();
+  if (replica.state.metadata.transfers.is_fenced != other.state.metadata.transfers.is_fenced &&
+      position.index() != other_position.index())
+    return position.index() > other_position.index();
+  return replica.position > other.position;
+}
 
 // Returns nothing for a directory without a world.
 std::optional<StoppedReplica> read_replica(storage::FileSystem& file_system,
@@ -38,9 +52,8 @@ std::optional<StoppedReplica> read_replica(storage::FileSystem& file_system,
 
 }  // namespace
 
-std::vector<AuthoritySnapshot> read_stopped_shards(storage::FileSystem& file_system,
-                                                   const storage::Path& data_root,
-                                                   const InterruptionCheck& check_interruption) {
+StoppedShards read_stopped_shards(storage::FileSystem& file_system, const storage::Path& data_root,
+                                  const InterruptionCheck& check_interruption) {
   std::set<storage::Path> paths;
   if (std::filesystem::is_directory(data_root)) {
     for (const auto& entry : std::filesystem::directory_iterator(data_root))
@@ -60,17 +73,36 @@ std::vector<AuthoritySnapshot> read_stopped_shards(storage::FileSystem& file_sys
                                            newest.path.string(), path.string(),
                                            definition.shard()));
     }
-    if (replica->position > newest.position) newest = *std::move(replica);
+    if (newest.cluster_id == 0 || has_served_later(*replica, newest)) std::swap(newest, *replica);
+    // The other shards have recorded the recovery that `newest` makes unnecessary.
+    const TransferState& passed_transfers = replica->state.metadata.transfers;
+    std::vector<std::uint64_t>& recovery_ids = newest.state.metadata.transfers.recovery_ids;
+    if (passed_transfers.is_fenced && passed_transfers.recovery_ids.size() > recovery_ids.size())
+      recovery_ids = passed_transfers.recovery_ids;
   }
-  std::vector<AuthoritySnapshot> states;
+  StoppedShards shards;
   for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
     if (!newest_replicas.contains(shard)) {
       throw std::runtime_error(
           fmt::format("{} has no data directory of shard {}", data_root.string(), shard));
     }
-    states.push_back(std::move(newest_replicas.at(shard).state));
+    shards.states.push_back(std::move(newest_replicas.at(shard).state));
+    shards.directories.push_back(newest_replicas.at(shard).path);
   }
-  return states;
+  return shards;
+}
+
+std::vector<TransferLog> read_transfer_logs(storage::FileSystem& file_system,
+                                            std::span<const storage::Path> directories,
+                                            const InterruptionCheck& check_interruption) {
+  std::vector<TransferLog> logs;
+  for (const storage::Path& path : directories) {
+    if (check_interruption) check_interruption();
+    const auto lock = storage::DataDirectory(file_system, {path}).acquire_lock();
+    std::ignore = replay_stored_log(
+        file_system, {path}, std::bind_front(&TransferLog::add_record, &logs.emplace_back()));
+  }
+  return logs;
 }
 
 }  // namespace nimbara::backup

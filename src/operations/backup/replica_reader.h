@@ -1,15 +1,27 @@
 // Reads the shards' states from the data directories of stopped replicas.
 #pragma once
 
+#include "authority/repair/transfer_log.h"
 #include "authority/state/authority_state.h"
 #include "operations/backup/backup_file.h"
 
 namespace nimbara::backup {
 
-// Returns, by shard, the state at the end of the newest log among the subdirectories of
-// `data_root`. Throws std::runtime_error if a replica runs or is damaged, or a shard has none.
-[[nodiscard]] std::vector<AuthoritySnapshot> read_stopped_shards(
-    storage::FileSystem& file_system, const storage::Path& data_root,
+// Both lists are indexed by shard.
+struct StoppedShards {
+  std::vector<AuthoritySnapshot> states;
+  std::vector<storage::Path> directories;
+};
+
+// Returns the state at the end of the log that has served the latest record, among the
+// subdirectories of `data_root`. Throws std::runtime_error if a replica runs or is damaged, or a
+// shard has none.
+[[nodiscard]] StoppedShards read_stopped_shards(storage::FileSystem& file_system,
+                                                const storage::Path& data_root,
+                                                const InterruptionCheck& check_interruption);
+
+[[nodiscard]] std::vector<TransferLog> read_transfer_logs(
+    storage::FileSystem& file_system, std::span<const storage::Path> directories,
     const InterruptionCheck& check_interruption);
 
 }  // namespace nimbara::backup

@@ -7,7 +7,7 @@
 #include "authority/repair/cut_repair.h"
 #include "authority/state/account_lookup.h"
 #include "authority/state/cut_verification.h"
-#include "core/recovery_term.h"
+#include "authority/state/log_lineage.h"
 #include "log_store/bootstrap.h"
 #include "log_store/replica_storage.h"
 #include "objects/state_codec.h"
@@ -164,9 +164,7 @@ std::string make_restored_state(const history::CityState::Shard& shard, const Au
     district.mutable_replica_addresses()->Assign(replicas.begin(), replicas.end());
   }
   state.clear_revoked_credentials();  // They belong to the former certificate authority.
-  // The new log's terms start again, and its first forced recovery must be recognized.
-  if (has_recovery_between(0, state.lineage().leader_term()))
-    state.mutable_lineage()->set_leader_term(1);
+  restart_terms(state);
   state.clear_cursors();
   proto::LogCursor& cursor = *state.add_cursors();
   cursor.set_reader(history::log_reader_name);
@@ -437,12 +435,14 @@ RestoreResult restore_from_replicas(const RestoreOptions& options) {
   storage::PosixFileSystem file_system;
   const storage::Path data_root =
       ClusterDirectory(options.source).get_data_directory(0).parent_path();
-  std::vector<AuthoritySnapshot> shards =
-      read_stopped_shards(file_system, data_root, options.check_interruption);
+  StoppedShards stopped = read_stopped_shards(file_system, data_root, options.check_interruption);
+  std::vector<AuthoritySnapshot>& shards = stopped.states;
   std::vector<std::int64_t> end_times_us(shards.size());
   std::ranges::transform(shards, end_times_us.begin(), get_last_served_time_us,
                          &AuthoritySnapshot::metadata);
-  RepairedCut cut = repair_cut(shards);
+  RepairedCut cut = repair_cut(shards, [&] {
+    return read_transfer_logs(file_system, stopped.directories, options.check_interruption);
+  });
   repair_game_state(*shards.front().metadata.definition, cut);
   shards.clear();  // Frees a copy of the city.
   const Deployment deployment = options.make_deployment(cut.states.size());

@@ -54,6 +54,17 @@ void fill_row(const RowSet& set, const ImportPlan& plan, std::size_t index,
   data.set_controller_state(state.SerializeAsString());
 }
 
+// See ServerState.row_keys. A repeated import asks for the last item key, which covers all items.
+void add_row_keys(proto::CreateRows::Row& row) {
+  constexpr int max_item_key_count = 64;
+  proto::ServerState state;
+  state.add_row_keys(row.row_key());
+  const auto& item_keys = row.item_row_keys();
+  state.mutable_row_keys()->Add(item_keys.end() - std::min(item_keys.size(), max_item_key_count),
+                                item_keys.end());
+  state.AppendToString(row.mutable_objects(0)->mutable_data()->mutable_server_state());
+}
+
 ImportTotals count_totals(const RowSet& set, const std::vector<std::size_t>& created_row_indexes) {
   ImportTotals totals{.skipped_row_count = set.rows.size() - created_row_indexes.size()};
   proto::CreateRows::Row message;
@@ -103,7 +114,9 @@ class PlanExecutor {
                object_count < max_created_object_count && byte_count < max_record_byte_count));
            ++count) {
         const std::size_t index = indexes.emplace_back(rows[count].row_index);
-        fill_row(set_, plan, index, *creation.add_rows());
+        proto::CreateRows::Row& row = *creation.add_rows();
+        fill_row(set_, plan, index, row);
+        if (definition_.districts_size() > 1) add_row_keys(row);
         object_count += set_.rows[index].object_count;
         byte_count += set_.rows[index].objects.size();
       }

@@ -28,6 +28,12 @@ class ResumePoint {
     }
   }
 
+  [[nodiscard]] std::uint64_t get_index(std::uint32_t shard) const {
+    if (shard == 0) return index_;
+    const auto position = positions_.find(shard);
+    return position == positions_.end() ? 0 : position->second.index();
+  }
+
  private:
   template <typename Message>
   void record_positions(const Message& message) {

@@ -33,6 +33,9 @@ struct Rules {
   bool seals_foreign_placements = version >= 5;
 
   bool has_user_directory = version >= 6;
+  bool renumbers_duplicate_items = version >= 6;  // On import.
+  bool saves_recovery_terms = version >= 6;
+  bool skips_lost_world_field_versions = version >= 6;
 };
 
 }  // namespace nimbara

@@ -12,6 +12,19 @@ void WorldFieldMap::merge_field(const proto::WorldField& field) {
 
 void WorldFieldMap::merge_fields(const proto::WorldFields& fields) {
   for (const proto::WorldField& field : fields.fields()) merge_field(field);
+  reserve_version(fields.reserved_version());
+}
+
+void WorldFieldMap::reserve_version(std::uint64_t version) {
+  const std::uint64_t previous_epoch = get_epoch();
+  reserved_version_ = std::max(reserved_version_, version);
+  if (get_epoch() != previous_epoch) ++change_count_;
+}
+
+std::uint64_t WorldFieldMap::get_highest_version() const {
+  std::uint64_t version = reserved_version_;
+  for (const auto& [name, field] : fields_) version = std::max(version, field.version());
+  return version;
 }
 
 bool WorldFieldMap::is_newer(const proto::WorldField& field) const {
@@ -29,6 +42,7 @@ const proto::WorldField* WorldFieldMap::find_field(std::string_view name) const 
 proto::WorldFields WorldFieldMap::to_proto() const {
   proto::WorldFields fields;
   for (const auto& [name, field] : fields_) *fields.add_fields() = field;
+  fields.set_reserved_version(reserved_version_);
   return fields;
 }
 

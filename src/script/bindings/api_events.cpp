@@ -99,7 +99,10 @@ int get_world_field(lua_State* state, Invocation& invocation) {
 int set_world_field(lua_State* state, Invocation& invocation) {
   lua_settop(state, 2);
   const proto::FieldDefinition& field = read_world_field_name(state, invocation);
-  game::set_world_field(invocation.get_transaction(), field, read_field_value(state, field, 2));
+  const std::optional<std::uint64_t> version = invocation.get_host().request_world_field_version();
+  if (!version) invocation.wait_for_rerun();
+  game::set_world_field(invocation.get_transaction(), field, read_field_value(state, field, 2),
+                        *version);
   return 0;
 }
 

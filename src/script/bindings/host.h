@@ -41,6 +41,9 @@ class Host {
   // Returns saved copies of at least the visible objects within `radius`, or nullptr.
   [[nodiscard]] virtual const ObjectStore* request_ghosts(const Pose& center,
                                                           std::int32_t radius) = 0;
+  // Returns the version for the handler's assignments of world fields. The default is for a host
+  // whose transactions no log saves.
+  [[nodiscard]] virtual std::optional<std::uint64_t> request_world_field_version() { return 1; }
 
   // An object was saved under a later definition than the one of the running scripts.
   virtual void request_later_definition() = 0;

@@ -76,35 +76,36 @@ void GhostFeed::set_max_door_width(std::uint32_t width_mm) {
 // The margin dials a neighbour long before a step needs its doors.
 void GhostFeed::request_doors(const Pose& pose, Instant now) {
   request_door_topics(pose.instance, make_line_area(pose.position, pose.position, prefetch_radius),
-                      district_margin, now);
+                      district_margin, now, Access::prefetch);
 }
 
 // A door is always in the shard of its district, so no other shard has one in `area`.
 bool GhostFeed::load_doors(const Pose& pose, Vector3 end) {
   const Instant now = environment_.get_time();
   const Rectangle area = make_door_area(pose.position, end, wide_door_margin_);
-  if (request_door_topics(pose.instance, area, /*shard_margin=*/0, now)) return true;
+  if (request_door_topics(pose.instance, area, /*shard_margin=*/0, now, Access::read)) return true;
   request_doors(pose, now);
   send_requests();
   return false;
 }
 
 bool GhostFeed::request_door_topics(InstanceId instance, const Rectangle& area,
-                                    std::int32_t shard_margin, Instant now) {
+                                    std::int32_t shard_margin, Instant now, Access access) {
   const Cell first = get_cell({instance, {area.min_x, area.min_y}}, coarse_cell_shift);
   const Cell last = get_cell({instance, {area.max_x, area.max_y}}, coarse_cell_shift);
   bool is_ready = true;
   for (Cell cell = first; cell.y <= last.y; ++cell.y) {
     for (cell.x = first.x; cell.x <= last.x; ++cell.x) {
-      is_ready &= request_topic({proto::LAYER_OBSTACLE, cell}, area, shard_margin, now);
+      is_ready &= request_topic({proto::LAYER_OBSTACLE, cell}, area, shard_margin, now, access);
     }
   }
   return is_ready;
 }
 
 bool GhostFeed::request_ghosts(const Cell& fine_cell, Instant now, bool includes_new_placements) {
-  const bool is_ready = request_topic({proto::LAYER_FINE, fine_cell}, whole_area,
-                                      /*shard_margin=*/0, now, includes_new_placements);
+  const bool is_ready =
+      request_topic({proto::LAYER_FINE, fine_cell}, whole_area, /*shard_margin=*/0, now,
+                    includes_new_placements ? Access::read_with_new_placements : Access::read);
   if (!is_ready) send_requests();
   return is_ready;
 }
@@ -200,7 +201,8 @@ void GhostFeed::add_silent_shards(proto::Heartbeat& heartbeat) const {
 }
 
 bool GhostFeed::request_topic(const Topic& topic, const Rectangle& area, std::int32_t shard_margin,
-                              Instant now, bool includes_new_placements) {
+                              Instant now, Access access) {
+  const bool includes_new_placements = access == Access::read_with_new_placements;
   Instant snapshot_time = own_feed_.request_topic(topic, now).value_or(Instant::max());
   boost::container::small_vector<Neighbour*, 3> neighbours;
   const auto request_from_shard = [&](ShardId shard) {
@@ -225,7 +227,18 @@ bool GhostFeed::request_topic(const Topic& topic, const Rectangle& area, std::in
   for (Neighbour* neighbour : neighbours) {
     is_ready &= confirm_feed(neighbour->feed) && has_recent_copies(*neighbour);
   }
-  return is_ready;
+  if (!is_ready || access == Access::prefetch) return is_ready;
+  return std::ranges::all_of(neighbours,
+                             [&](Neighbour* neighbour) { return observe_neighbour(*neighbour); });
+}
+
+bool GhostFeed::observe_neighbour(Neighbour& neighbour) {
+  const FeedSubscription& subscription = neighbour.feed.get_subscription();
+  // Until its first update from a recovered shard, the store has the copies from before the loss.
+  if (subscription.get_index() == LogIndex{}) return false;
+  return observations_->add_observation(make_observation(to_number(neighbour.shard),
+                                                         to_number(subscription.get_term()),
+                                                         to_number(subscription.get_index())));
 }
 
 void GhostFeed::merge_update(ShardId shard, ShardFeed& feed, const proto::FeedUpdate& update) {

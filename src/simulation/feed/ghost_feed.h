@@ -2,11 +2,13 @@
 // doors around its characters, and the cells that its scripts read.
 #pragma once
 
+#include <memory>
 #include <set>
 
 #include "game/space/obstacles.h"
 #include "log_client/merged_store.h"
 #include "log_client/shard_link_pool.h"
+#include "protocol/codec/observations.h"
 #include "simulation/feed/shard_feed.h"
 
 namespace nimbara::simulation {
@@ -23,6 +25,10 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
   // Call it for each new definition.
   void set_districts(const proto::WorldDefinition& definition);
   void set_max_door_width(std::uint32_t width_mm);
+  // load_doors and request_ghosts add the positions of the neighbours' feeds that they read.
+  void set_observations(std::shared_ptr<ObservationTracker> observations) {
+    observations_ = std::move(observations);
+  }
 
   // Keeps the doors around `pose` subscribed for some seconds.
   void request_doors(const Pose& pose, Instant now);
@@ -58,6 +64,8 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
   [[nodiscard]] const ObjectStore& get_ghosts() const { return ghosts_.get_store(); }
 
  private:
+  enum class Access : std::uint8_t { prefetch, read, read_with_new_placements };
+
   struct Neighbour : ShardLink {
     Neighbour(Environment& environment, ShardId shard_id, const std::vector<std::string>& addresses)
         : ShardLink(environment, shard_id, addresses) {
@@ -79,9 +87,11 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
   // Both request from this shard and from those whose district is within `shard_margin` of `area`.
   // They return whether the feeds have every object of the topics, in a recent state.
   bool request_door_topics(InstanceId instance, const Rectangle& area, std::int32_t shard_margin,
-                           Instant now);
+                           Instant now, Access access);
   bool request_topic(const Topic& topic, const Rectangle& area, std::int32_t shard_margin,
-                     Instant now, bool includes_new_placements = false);
+                     Instant now, Access access);
+  // Returns false if a forced recovery may have lost the state of the neighbour's copies.
+  [[nodiscard]] bool observe_neighbour(Neighbour& neighbour);
   void merge_update(ShardId shard, ShardFeed& feed, const proto::FeedUpdate& update);
   void send_requests();
   [[nodiscard]] const FeedSubscription* find_subscription(ShardId shard);
@@ -98,6 +108,7 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
   void handle_removal(ObjectId /*id*/) override {}
 
   Environment& environment_;
+  std::shared_ptr<ObservationTracker> observations_ = std::make_shared<ObservationTracker>();
   ShardId own_shard_{};
   Rectangle own_area_;
   ShardFeed own_feed_;

@@ -47,7 +47,8 @@ void LoginRunner::apply_input(ObjectId id, const proto::Input& input) {
   if (input.has_user_copy()) {
     proto::UserCopy copy;
     if (!copy.ParseFromString(input.user_copy()) ||
-        !game::is_newer_copy(writer_.get_store().get(id), copy)) {
+        !game::is_newer_copy(writer_.get_store().get(id), copy) ||
+        !context_.observe_directory(copy.observation())) {
       return;
     }
     writer_.run_transaction(id, "copy_user", [&](game::Transaction& transaction) {
@@ -96,6 +97,7 @@ bool LoginRunner::prepare_character(ObjectId id, const Login& login) {
   const Object& character = writer_.get_store().get(id);
   const proto::UserState user = game::get_controller_state(*character.data).user();
   if (game::is_deleted(user) || user.refused_nonce() == login.nonce()) return false;
+  if (!context_.observe_directory(login.ticket_observation())) return false;
   if (!login.is_deletion()) {
     return !game::is_logged_out(character) || login.is_service() ||
            game::is_ticket_usable(

@@ -15,6 +15,7 @@ Session::Session(Environment& environment, LogLink& link, const WorldClock& cloc
       levels_(levels) {
   ghost_feed_.set_max_door_width(context_.content.get_message().max_door_width_mm());
   ghost_feed.set_districts(attached.definition());
+  ghost_feed.set_observations(context_.outbox.get_observations());
   start_level_load();
 }
 
@@ -39,6 +40,7 @@ void Session::resume(const proto::Attached& attached) {
   context_.queries.resend_requests();
   context_.restrictions = attached.restrictions();
   context_.profiler.repeat_profiles();
+  context_.world_field_versions.repeat_request(context_.outbox);
   grants_.discard_partial_group();
   arriving_moves_.clear();
   if (attached.has_definition()) handle_definition(attached.definition());
@@ -51,6 +53,12 @@ void Session::handle_message(proto::FromReplica& message) {
   context_.outbox.raise_saved_sequence(
       Sequence{std::max(message.saved().sequence(), message.heartbeat_reply().saved_sequence())});
   context_.world_fields.merge_fields(message.world_fields());
+  context_.world_field_versions.handle_answer(message.world_field_version());
+  ObservationTracker& observations = *context_.outbox.get_observations();
+  for (const proto::ObserveShard& fence : message.observations().fences())
+    observations.add_fence(fence.shard(), fence.term());
+  for (const proto::ObserveShard& position : message.observations().positions())
+    observations.add_observation(position);
   inbox_.receive_message(message);
 }
 
@@ -118,6 +126,7 @@ Instant Session::poll() {
   edit_progress_.poll();
   context_.outbox.flush_returned_inputs();
   run_script_slice();
+  context_.world_field_versions.flush_request(context_.outbox);
   return deadline;
 }
 

@@ -97,6 +97,16 @@ const ObjectStore* ScriptJob::request_ghosts(const Pose& center, std::int32_t ra
   return nullptr;
 }
 
+std::optional<std::uint64_t> ScriptJob::request_world_field_version() {
+  WorldFieldVersions& versions = context_.world_field_versions;
+  if (world_field_request_number_ == 0) world_field_request_number_ = versions.add_request();
+  const auto find_version = [&versions, number = world_field_request_number_] {
+    return versions.find_version(number);
+  };
+  if (!find_version()) request_condition([=] { return find_version().has_value(); });
+  return find_version();
+}
+
 std::uint64_t ScriptJob::get_random_seed() {
   if (!random_seed_) random_seed_ = context_.environment.draw_random_number();
   return *random_seed_;

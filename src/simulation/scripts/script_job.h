@@ -36,6 +36,7 @@ class ScriptJob final : public script::Host {
   const proto::IndexPage* request_page(const proto::IndexQuery& query,
                                        const script::RunPrefix& prefix) override;
   const ObjectStore* request_ghosts(const Pose& center, std::int32_t radius) override;
+  std::optional<std::uint64_t> request_world_field_version() override;
   void request_later_definition() override {
     request_ = DefinitionRequest{context_.scripts.get_definition_version()};
   }
@@ -121,6 +122,7 @@ class ScriptJob final : public script::Host {
   std::optional<std::uint64_t> random_seed_;
   // The answers for objects that will not arrive: missing ones, and those too large for a loan.
   std::map<ObjectId, proto::TargetReply::Status> reply_statuses_;
+  std::uint64_t world_field_request_number_ = 0;
   bool has_commit_failed_ = false;
 
   QueryCache queries_;

@@ -35,6 +35,7 @@ Sequence Outbox::send_record(proto::SessionRecord record,
   last_sequence_ = get_successor(last_sequence_);
   record.set_session(to_number(session_));
   record.set_sequence(to_number(last_sequence_));
+  observations_->take_unsaved_positions(*record.mutable_observations());
   proto::ToReplica message;
   *message.mutable_session_record() = std::move(record);
   unsaved_records_.push_back(

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <set>
 #include <utility>
 
 #include "log_client/log_link.h"
+#include "protocol/codec/observations.h"
 
 namespace nimbara::simulation {
 
@@ -29,6 +31,10 @@ class Outbox {
 
   // Assigns the session and the next sequence. `consumed_messages` were marked as consumed.
   Sequence send_record(proto::SessionRecord record, std::vector<MessageKey> consumed_messages = {});
+  // The next record saves what is added to it.
+  [[nodiscard]] const std::shared_ptr<ObservationTracker>& get_observations() const {
+    return observations_;
+  }
   // Drops the message while suspended.
   void send_request(const proto::ToReplica& message);
 
@@ -55,6 +61,7 @@ class Outbox {
   Sequence last_sequence_{};
   Sequence saved_sequence_{};
   std::deque<UnsavedRecord> unsaved_records_;
+  std::shared_ptr<ObservationTracker> observations_ = std::make_shared<ObservationTracker>();
   proto::ToReplica returned_inputs_;
   std::set<MessageKey> consumed_messages_;
 };

@@ -10,6 +10,7 @@
 #include "simulation/writer/outbox.h"
 #include "simulation/writer/query_scheduler.h"
 #include "simulation/writer/script_library.h"
+#include "simulation/writer/world_field_versions.h"
 
 namespace nimbara::simulation {
 
@@ -45,6 +46,7 @@ struct SessionContext {
   proto::PartitionMap map;
   proto::GrowthRestrictions restrictions;
   WorldFieldMap world_fields;  // The saved ones, and those of the records in `outbox`.
+  WorldFieldVersions world_field_versions;
   HandlerProfiler profiler;
   std::uint32_t last_counter = 0;  // The last counter of object and message ids.
   // The log accepts ids only in ascending order, so at most one partition has unsent new ids.
@@ -55,6 +57,12 @@ struct SessionContext {
   [[nodiscard]] bool has_partial_edit() const {
     return content.get_message().final_version() != 0 &&
            !is_bug_planted("on_create_sees_partial_edit");
+  }
+  // For an input that shard 0 has decided at `observation`. Returns false if it must be dropped,
+  // because a forced recovery may have lost that decision.
+  [[nodiscard]] bool observe_directory(const proto::ObserveShard& observation) const {
+    return observation.index() == 0 || observation.shard() == definition.shard() ||
+           outbox.get_observations()->add_observation(observation);
   }
   [[nodiscard]] Duration get_world_time() const {
     return clock.get_world_time(environment.get_time());

@@ -123,7 +123,17 @@ bool apply_and_check(Authority& authority, const proto::Record& record) {
     *starts.Add() = *after.leader_starts().rbegin();
     if (std::cmp_greater(starts.size(), max_leader_start_count)) starts.erase(starts.begin());
   }
-  if (after.has_lineage()) extend_lineage(index, record, *expected.mutable_lineage());
+  if (after.has_lineage())
+    extend_lineage(index, record, Rules{after.rules_version()}, *expected.mutable_lineage());
+  // So do the leader's observations.
+  if (!record.observations().empty()) {
+    Authority observer(before);
+    proto::Record barrier;
+    barrier.mutable_read_barrier();
+    *barrier.mutable_observations() = record.observations();
+    std::ignore = observer.apply(index, barrier);
+    *expected.mutable_shard_sequences() = observer.take_snapshot().to_proto().shard_sequences();
+  }
   NIMBARA_CHECK(serialize_protected_state(expected, result.closed_session) ==
                     serialize_protected_state(after, SessionId{}),
                 "the rejection '{}' changed the state", result.rejection_detail);

@@ -64,6 +64,53 @@ TEST_F(CutVerificationTest, RecordsAfterTheFenceDoNotReplaceAnObservedOne) {
   EXPECT_THAT(list_gaps(0, 1), ElementsAre(HasSubstr("read for a key claim")));
 }
 
+// Both logs have sealed one group, so the sequences agree.
+TEST_F(CutVerificationTest, SurvivorWithAnUnsavedDepartureHasAGapAndKeepsThatGroup) {
+  shards[0].apply_text("leader_term: 2 wall_time_us: 1 read_barrier {}");
+  const proto::ShardState common_state = shards[0].get_state();
+  shards[0].apply_text("leader_term: 3 wall_time_us: 2 read_barrier {}");
+  shards[0].seal_group(2, 1);
+  proto::Record import = shards[0].make_import(1);
+  import.add_observations()->set_term(3);
+  shards[1].apply_record(import);
+  EXPECT_THAT(list_gaps(0, 1), IsEmpty());
+
+  shards[0].authority = Authority(common_state);
+  shards[0].seal_group(1, 1);
+  shards[0].apply_text(
+      "leader_term: 1000003 wall_time_us: 3 fence_lost_records { recovery_id: 1 }");
+  shards[0].authority = Authority(shards[0].get_state());
+
+  EXPECT_THAT(list_gaps(0, 1), ElementsAre(HasSubstr("lacks records of term 3")));
+  const RepairedCut cut = repair_shards();
+  const Authority destination(cut.states[1]);
+  EXPECT_TRUE(destination.get_store().contains(ObjectId{1}));
+  EXPECT_TRUE(destination.get_store().contains(ObjectId{2}));
+  EXPECT_FALSE(Authority(cut.states[0]).get_store().contains(ObjectId{2}));
+}
+
+TEST_F(CutVerificationTest, NodeAddsNoDependencyAfterTheFence) {
+  const auto apply_observation = [&](std::uint64_t term) {
+    const proto::Session& session = shards[0].authority.get_metadata().sessions.rbegin()->second;
+    const std::string text = fmt::format(
+        "session_record {{ session: {} sequence: {} batch {{}} "
+        "observations {{ shard: 1 term: {} index: {} }} }}",
+        session.id(), session.last_sequence() + 1, term, term);
+    return shards[0].apply_text(text).verdict;
+  };
+  const auto get_observed_term = [&] {
+    return shards[0].authority.get_metadata().transfers.get_sequences(ShardId{1}).observed_term();
+  };
+  EXPECT_EQ(apply_observation(5), proto::VERDICT_ACCEPTED);
+  shards[0].apply_text("fence_shard { shard: 1 recovery_ids: 1 term: 1000006 }");
+  EXPECT_EQ(apply_observation(6), proto::VERDICT_STALE_OBSERVATION);
+  EXPECT_EQ(get_observed_term(), 5U);
+
+  shards[0].apply_text("open_session { nonce: 77 }");
+  EXPECT_EQ(apply_observation(1'000'006), proto::VERDICT_ACCEPTED);
+  EXPECT_EQ(get_observed_term(), 1'000'006U);
+}
+
 TEST_F(CutVerificationTest, MissedRecoveryIsAGap) {
   shards[1].apply_text("fence_shard { shard: 0 recovery_ids: 1 }");
   shards[0].apply_text("fence_lost_records { recovery_id: 2 }");
@@ -100,6 +147,30 @@ TEST_F(CutVerificationTest, UnfinishedReconciliationOfRulesVersion4IsRepaired) {
   EXPECT_EQ(repaired.locate_object(ObjectId{1}).shard, ShardId{1});
   EXPECT_FALSE(repaired.get_store().contains(ObjectId{12}));
   EXPECT_EQ(repaired.find_key_owner("phone:11"), ObjectId{11});
+}
+
+TEST_F(CutVerificationTest, DuplicateItemOfRulesVersion4BlocksNoImport) {
+  lose_export_with_rules_version_4();
+  shards[0].apply_text("finish_reconciliation {}");
+  proto::ShardState source = shards[0].get_state();
+  const auto item = std::ranges::find(*source.mutable_objects(), 11U, &proto::Object::id);
+  item->set_holder(2);
+  source.set_rules_version(newest_rules_version);
+  shards[0].authority = Authority(source);
+  shards[0].apply_text("open_session { nonce: 77 }");
+  proto::Record import;
+  proto::SealedGroup& group = *import.mutable_import_entries()->add_groups();
+  group.set_destination_shard(1);
+  group.set_sequence(std::uint64_t{1} << 33U);
+  *group.add_objects() = *std::ranges::find(source.objects(), 2U, &proto::Object::id);
+  *group.add_objects() = *item;
+  import.mutable_import_entries()->mutable_outbox_position();
+
+  EXPECT_EQ(shards[1].apply_record(import).verdict, proto::VERDICT_ACCEPTED);
+
+  const Authority destination(shards[1].get_state());
+  EXPECT_THAT(destination.get_store().get_held_ids(ObjectId{2}), testing::SizeIs(1));
+  EXPECT_NE(destination.get_store().get(ObjectId{11}).holder, ObjectId{2});
 }
 
 TEST_F(CutVerificationTest, RepairUnlinksAGroupOfWhichOneMemberHasLeft) {

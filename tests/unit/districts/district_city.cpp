@@ -3,6 +3,7 @@
 #include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 
+#include "authority/state/log_lineage.h"
 #include "log_store/bootstrap.h"
 #include "objects/state_codec.h"
 #include "protocol/codec/districts.h"
@@ -190,6 +191,7 @@ void DistrictCity::restore_shards(std::vector<proto::ShardState> states) {
       district.mutable_replica_addresses()->Assign(addresses.begin(), addresses.end());
     }
     for (proto::Session& session : *states[shard].mutable_sessions()) session.set_is_closed(true);
+    restart_terms(states[shard]);
     const LogIndex index = observed_indexes_[shard] = LogIndex{states[shard].index()};
     std::string bytes;
     append_encoded_state(std::move(states[shard]), bytes);

@@ -59,6 +59,7 @@ class DistrictCity {
   void restore_shards(std::vector<proto::ShardState> states);
   // Blocks the connections that the replicas of `source` dial to those of `destination`.
   void block_shard_dials(std::uint32_t source, std::uint32_t destination);
+  [[nodiscard]] std::vector<std::string> get_addresses(std::uint32_t shard) const;
   // Returns null while no replica leads.
   [[nodiscard]] Replica* find_leader(std::uint32_t shard);
   // The state of the running replica that has applied most; null if none runs.
@@ -86,7 +87,6 @@ class DistrictCity {
   void add_replica(std::uint32_t shard);
   static void start_replica(Replica& replica);
   void handle_entry(const Replica& replica, const raft::Entry& entry, const ApplyResult& result);
-  [[nodiscard]] std::vector<std::string> get_addresses(std::uint32_t shard) const;
 
   proto::WorldDefinition definition_;
   std::array<proto::CreateWorld, shard_count> worlds_;

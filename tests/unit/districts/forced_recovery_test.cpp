@@ -1,7 +1,11 @@
 // A forced recovery of one shard, whose survivor lacks the last records.
+#include <gtest/gtest-spi.h>
+
 #include "authority/repair/cut_repair.h"
 #include "authority/reshard/resharding.h"
+#include "core/recovery_term.h"
 #include "log_client/log_link.h"
+#include "log_store/dump.h"
 #include "protocol/codec/accounts.h"
 #include "protocol/shard.pb.h"
 #include "tests/unit/districts/district_city.h"
@@ -25,6 +29,10 @@ constexpr const char* source = R"(
   end)
   nimbara.define_action('credit', function(_, target) nimbara.mint_money(target, 1) end)
   nimbara.define_action('seize', function(actor, target) nimbara.transfer_item(target.items[1], target, actor) end)
+  nimbara.define_action('set_weather', function() nimbara.set_world_field('weather', 'rain') end)
+  nimbara.define_action('find_account', function() nimbara.find_by_key('account:ada') end)
+  nimbara.define_action('list_players', function() nimbara.list_online_players() end)
+  nimbara.define_action('search_border', function() nimbara.find_nearby({x = 1000, y = 500}, 10) end)
   nimbara.define_action('claim', function(actor) nimbara.claim_key(actor.items[1], 'plate') end))";
 
 // Sends one message to a replica, like the leader of another shard.
@@ -55,7 +63,10 @@ class ShardMessageSender final : public Process {
 class ForcedRecoveryTest : public testing::Test, protected DistrictCity {
  protected:
   ForcedRecoveryTest() {
-    set_content(script::make_content(source));
+    proto::Content content = script::make_content(source);
+    *content.add_world_fields() =
+        script::parse_text<proto::FieldDefinition>("name: 'weather' type: TYPE_TEXT");
+    set_content(content);
     start_city();
     cluster.run_for(2s);
   }
@@ -92,6 +103,29 @@ class ForcedRecoveryTest : public testing::Test, protected DistrictCity {
     for (std::uint32_t shard = 0; shard < shard_count; ++shard)
       snapshots[shard] = find_authority(shard)->take_snapshot();
     return repair_cut(snapshots);
+  }
+  // As `nimbara restore --from-replicas`, which also reads the stored records.
+  void repair_city_from_logs() {
+    std::vector<AuthoritySnapshot> snapshots;
+    std::vector<TransferLog> logs(shard_count);
+    for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
+      const auto observer = std::bind_front(&TransferLog::add_record, &logs[shard]);
+      snapshots.push_back(replay_stored_log(*find_leader(shard)->disk, {"/data"}, observer)
+                              .authority.take_snapshot());
+    }
+    RepairedCut cut = repair_cut(snapshots, [&] { return logs; });
+    EXPECT_THAT(cut.gaps, testing::Not(testing::IsEmpty()));
+    restore_shards(std::move(cut.states));
+    cluster.run_for(2s);
+  }
+  // Runs the action `name` once `shard` has records that its forced recovery then loses.
+  void expect_read_gap(std::uint32_t shard, ObjectId actor, const std::string& name) {
+    lose_records(shard, [&] {
+      cluster.run_for(200ms);
+      run_script(actor, name);
+    });
+    EXPECT_TRUE(is_fenced(shard));
+    EXPECT_THAT(repair_shards().gaps, testing::Contains(HasSubstr("has read")));
   }
   // Expects that `shard` stays fenced for expected_gap, and restarts the city from a repaired cut.
   void repair_city(std::uint32_t shard, const std::string& expected_gap) {
@@ -342,6 +376,111 @@ TEST_F(ForcedRecoveryTest, LostDecisionOfAKeyClaimIsAGap) {
   EXPECT_TRUE(is_fenced(0));
   EXPECT_THAT(repair_shards().gaps,
               ElementsAre(HasSubstr("that shard 1 has read for a key claim")));
+}
+
+TEST_F(ForcedRecoveryTest, QueryOfALostRecordIsAGap) {
+  expect_read_gap(1, late_west_, "list_players");
+}
+
+TEST_F(ForcedRecoveryTest, KeyLookupOfALostRecordIsAGap) {
+  expect_read_gap(0, late_east_, "find_account");
+}
+
+TEST_F(ForcedRecoveryTest, SearchAcrossABorderIsAGap) {
+  expect_read_gap(1, late_west_, "search_border");
+}
+
+TEST_F(ForcedRecoveryTest, LostAssignmentOfAWorldFieldIsAGap) {
+  expect_read_gap(1, late_east_, "set_weather");
+}
+
+TEST_F(ForcedRecoveryTest, ReadsOfSurvivingRecordsAndALostReservationAreNoGap) {
+  for (const char* name : {"list_players", "search_border"}) run_script(late_west_, name);
+  lose_records(1, [&] { run_script(late_west_, "set_weather"); });
+  EXPECT_FALSE(is_fenced(1));
+  for (const char* name : {"list_players", "search_border"}) run_script(late_west_, name);
+  EXPECT_THAT(rejections, testing::IsEmpty());
+}
+
+TEST_F(ForcedRecoveryTest, RepairCompletesLostImportsAndDebitsLostSendings) {
+  get_driver().log_in(early_west_);
+  lose_records(1, [&] {
+    send_goods("post", late_west_, late_east_);
+    expect_payment_to_arrive(late_west_, late_east_);
+    for (int count = 0; count < 2; ++count) expect_payment_to_arrive(early_east_, early_west_);
+    travel_to_shard(early_west_, 1);
+  });
+
+  repair_city_from_logs();
+
+  EXPECT_EQ(find_object(west_item_)->holder, late_east_);
+  EXPECT_EQ(find_object(late_west_)->data->balance(), 90);
+  EXPECT_EQ(find_object(late_east_)->data->balance(), 110);
+  EXPECT_EQ(find_object(early_east_)->data->balance(), 80);
+  ASSERT_THAT(list_shards(early_west_), ElementsAre(1));
+  EXPECT_EQ(find_object(early_west_)->data->balance(), 120);
+}
+
+TEST_F(ForcedRecoveryTest, RepairDeliversNoMessageThatLostRecordsHaveReturned) {
+  lose_records(1, [&] { send_goods("remit", late_west_, item_); });
+
+  repair_city_from_logs();
+
+  EXPECT_EQ(find_object(late_west_)->data->balance(), 100);
+  EXPECT_EQ(count_inventory().balance, 400);
+}
+
+// Expected to fail: no surviving log tells whether late_east_ was paid or has minted the money.
+TEST_F(ForcedRecoveryTest, KnownDefectRepairDuplicatesALostLocalPaymentThatCrossedAGap) {
+  lose_records(1, [&] {
+    expect_payment_to_arrive(early_east_, late_east_);
+    travel_to_shard(late_east_, 0);
+  });
+  repair_city_from_logs();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_inventory().balance, 400), "410");
+}
+
+TEST_F(ForcedRecoveryTest, SequencesThatRelease040SkippedAreNoGap) {
+  std::vector<proto::ShardState> states;
+  for (std::uint32_t shard = 0; shard < shard_count; ++shard)
+    states.push_back(find_authority(shard)->take_snapshot().to_proto());
+  proto::ShardSequences& sequences = *states[0].add_shard_sequences();
+  sequences.set_shard(1);
+  sequences.set_last_forwarded(std::uint64_t{1} << 32U);
+  sequences.set_last_sealed_group(std::uint64_t{1} << 32U);
+  restore_shards(std::move(states));
+
+  lose_records(1, [] {});
+
+  ASSERT_FALSE(is_fenced(1));
+  expect_payment_to_arrive(late_west_, late_east_);
+  travel_to_shard(late_west_, 1);
+}
+
+TEST_F(ForcedRecoveryTest, TermExceedsThatOfAMissedRecovery) {
+  Replica& survivor = *std::ranges::find_if(replicas, [&](const Replica& replica) {
+    return replica.shard == 1 && &replica != find_leader(1);
+  });
+  const auto recover_shard = [&](const Replica& kept_replica) {
+    for (Replica& replica : replicas) {
+      if (replica.shard != 1) continue;
+      replica.host->kill();
+      replica.options.join_addresses = get_addresses(1);
+      replica.options.is_recovery_forced = &replica != &kept_replica;
+      if (&replica != &kept_replica) replica.disk = std::make_unique<storage::MemoryFileSystem>();
+    }
+    restart_shard(1);
+    wait_until([&] { return find_leader(1) != nullptr; });
+    cluster.run_for(3s);
+    return find_leader(1)->host->get_process<ReplicaProcess>()->get_raft_status().term;
+  };
+  survivor.host->kill();
+  auto old_disk = std::move(survivor.disk);
+  const Term missed_term = recover_shard(*find_leader(1));
+  survivor.host->kill();
+  survivor.disk = std::move(old_disk);
+
+  EXPECT_TRUE(has_recovery_between(to_number(missed_term), to_number(recover_shard(survivor))));
 }
 
 TEST_F(ForcedRecoveryTest, LostImportOfALoanUnlocksItsLender) {

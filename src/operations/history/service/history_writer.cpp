@@ -189,10 +189,10 @@ void HistoryWriter::skip_lost_sequences(std::uint64_t sequence) {
 }
 
 // A city makes less than one entry per microsecond.
-void HistoryWriter::add_sequence_jump(JumpCause cause) {
+void HistoryWriter::add_sequence_jump(JumpCause cause, std::optional<std::int64_t> time_us) {
   begin_transaction();
   const std::uint64_t previous_sequence = last_sequence_++;
-  skip_sequences(to_time_us(WallTime::clock::now()));
+  skip_sequences(time_us.value_or(to_time_us(WallTime::clock::now())));
   database_.prepare("INSERT INTO sequence_jumps VALUES (?,?,?)")
       .run(last_sequence_, previous_sequence, cause == JumpCause::gap);
 }

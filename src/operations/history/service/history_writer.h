@@ -20,7 +20,7 @@ struct ShardCursor {
 };
 
 // Why another history of the same logs may give the next entries other sequences.
-enum class JumpCause : std::uint8_t { gap, shard_order };
+enum class JumpCause : std::uint8_t { gap, shard_order, forced_recovery };
 
 // What is added becomes visible and durable at the next commit, and is dropped without one.
 class HistoryWriter {
@@ -50,7 +50,8 @@ class HistoryWriter {
   // The same, for sequences that may belong to the entries of a gap, so a page with them has_gap.
   void skip_lost_sequences(std::uint64_t sequence);
   // Later entries get sequences above all that a lost history of the city can have issued.
-  void add_sequence_jump(JumpCause cause);
+  // With the time of a record, every history of the log makes the same jump.
+  void add_sequence_jump(JumpCause cause, std::optional<std::int64_t> time_us = std::nullopt);
   [[nodiscard]] std::uint64_t get_last_sequence() const { return last_sequence_; }
   // Returns the webhook's cursor; that of a new one starts after the latest entry.
   [[nodiscard]] std::uint64_t register_webhook(const std::string& name);

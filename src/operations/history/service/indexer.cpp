@@ -6,6 +6,7 @@
 #include "objects/dormant_group.h"
 #include "operations/history/database/time_text.h"
 #include "operations/history/service/failed_nodes.h"
+#include "protocol/codec/rules.h"
 #include "storage/encoding.h"
 #include "storage/files.h"
 
@@ -143,6 +144,12 @@ void Indexer::consume_entry(ShardId shard, const StreamElement& element,
     cursor.log_id = state.log_id;
     cursor.log_index = element.index;
     if (record.wall_time_us() != 0) cursor.time_us = record.wall_time_us();
+    // A former history may have given the next sequences to lost records.
+    if (record.has_fence_lost_records() && jump_state_ != JumpState::disabled &&
+        Rules{state.authority.get_metadata().rules_version}.saves_recovery_terms &&
+        state_.get_shards().size() == 1) {
+      writer_.add_sequence_jump(JumpCause::forced_recovery, record.wall_time_us());
+    }
     if (result.verdict == proto::VERDICT_ACCEPTED) {
       write_entries(shard, record, result);
       update_failed_nodes(record, failed_node, state_, writer_);

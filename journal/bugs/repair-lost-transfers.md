@@ -1,0 +1,16 @@
+# The repair lost or duplicated transfers that a log still had
+
+- **Found by** an independent model tester of earlier leads, and the model that wrote the repair.
+- **Symptom.** `restore --from-replicas` dropped a gift without naming it, lost a player whose import was lost, and let
+  the sender of a lost payment keep the money.
+- **Cause.** It read only the states, and an outbox forgets an entry at its release.
+- **Fix.** After a gap it also reads the stored records. It delivers each lost import again, unless lost records had
+  passed it on. It drops or debits each lost sending.
+- **Test.** `RepairCompletesLostImportsAndDebitsLostSendings` and `RepairDeliversNoMessageThatLostRecordsHaveReturned`
+  of `ForcedRecoveryTest`, and `fixed/backup/repair_omits_lost_item.js`.
+- **Cost.** A second replay of each log.
+- **Still open.** If lost records pay 10 from A to B, and B then leaves, the city has 10 too much
+  (`KnownDefectRepairDuplicatesALostLocalPaymentThatCrossedAGap`). The surviving logs equal those in which a script
+  minted the 10, or in which C paid, so no repair is right for all of them. The same holds for the stack from which lost
+  records split units. An object that left in lost records and was then deleted is still revived; the logs do have the
+  evidence for that. Trimmed records are unknown.

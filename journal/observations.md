@@ -1,0 +1,39 @@
+# A shard saves the position of what it has read
+
+## Problem
+
+The fence after a forced recovery compared counts of transfers, and one index for key claims. Testers showed five
+dependencies that it missed: a survivor with unsaved transfers, a query, a world field, a login's ticket and a logout.
+Each had been added to the system without anybody asking what it means for the cut.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Hold each answer until an `ObserveShard` record is applied, as key claims do | Rejected without a trial. It adds a commit to every query, and can't cover feeds and tickets, which pass no leader. |
+| Save the position of every message | Pings would make every lossy recovery a gap. |
+| Each message has its sender's term and index, and the next record carries those that matter | Chosen. It adds no commit and no record. |
+
+One function classifies every type of `ShardMessage`, and the compiler asks for each new type.
+
+## Details that were not obvious
+
+- **The leader's record is not enough.** A leader may pass a page to a node and fail, and the node then saves its
+  transaction under the next one. So nodes repeat the observations in their own records.
+- **Dependencies must not grow after the `FenceShard`.** A node's record can arrive at any time, so the log rejects one with
+  an observation from before the recovery. Nodes learn of the fence, so that a stale ticket can't close session after session.
+- **Transfers save only the term.** Within one term a survivor is a prefix, so the sequences are exact. The sender's index
+  would be later than the seal.
+- **A leader's first record depends on nothing.** A node observes a neighbour's term as soon as it reads its feed. If that
+  term's first record were an import that follows the node's record, a reader of both logs would wait forever.
+- **A restore starts the terms again,** so it clears the saved ones.
+- **The history ignores observations.** It would otherwise stall whenever a shard stops with an unread last record, because
+  nodes read across borders all the time. A backup waits, since its end must be a consistent cut.
+
+## Cost
+
+An observation is the sender's last record, and not the one that the answer came from. So a lossy recovery has a gap if
+another shard ran any query during the lost time, or a player moved on the border. `RandomRecoveryTest` had a case that
+cut the links between the leaders to get a local loss; it now has to cut the nodes' feeds too.
+
+The time and the bytes were not measured. A record grows by about 15 bytes for each shard whose position has risen.

@@ -1,0 +1,29 @@
+#include "authority/repair/transfer_log.h"
+
+namespace nimbara {
+
+void TransferLog::add_record(const ShardMetadata& metadata, const proto::Record& record,
+                             const ApplyResult& result) {
+  const TransferState& transfers = metadata.transfers;
+  for (const SealedGroupKey& key : result.sealed_groups) {
+    const proto::SealedGroup& group = *transfers.sealed_groups.at(key);
+    sent[key.destination].groups.try_emplace(group.sequence(), group);
+  }
+  for (const ForwardedMessageKey& key : result.forwarded_messages)
+    sent[key.destination].messages.try_emplace(key.sequence, *transfers.forwarded_messages.at(key));
+  const proto::Import& import = record.import_entries();
+  const ShardId source{import.source_shard()};
+  for (const proto::SealedGroup& group : import.groups())
+    received[source].groups.try_emplace(group.sequence(), group);
+  for (const proto::ForwardedMessage& forwarded : import.messages())
+    received[source].messages.try_emplace(forwarded.sequence(), forwarded);
+}
+
+void TransferLog::add_outbox(const TransferState& transfers) {
+  for (const auto& [key, group] : transfers.sealed_groups)
+    sent[key.destination].groups.try_emplace(group->sequence(), *group);
+  for (const auto& [key, forwarded] : transfers.forwarded_messages)
+    sent[key.destination].messages.try_emplace(key.sequence, *forwarded);
+}
+
+}  // namespace nimbara

@@ -1,0 +1,28 @@
+// The groups and messages that the stored records of one shard have sent and imported. An outbox
+// forgets an entry at its release, but the log has it until it is trimmed.
+#pragma once
+
+#include <map>
+
+#include "authority/state/apply_result.h"
+#include "authority/state/authority_state.h"
+
+namespace nimbara {
+
+struct TransferLog {
+  // By sequence.
+  struct Route {
+    std::map<std::uint64_t, proto::SealedGroup> groups;
+    std::map<std::uint64_t, proto::ForwardedMessage> messages;
+  };
+
+  // For an accepted record, with the state after it.
+  void add_record(const ShardMetadata& metadata, const proto::Record& record,
+                  const ApplyResult& result);
+  void add_outbox(const TransferState& transfers);
+
+  std::map<ShardId, Route> sent;      // By destination.
+  std::map<ShardId, Route> received;  // By source. An import may have skipped some of them.
+};
+
+}  // namespace nimbara

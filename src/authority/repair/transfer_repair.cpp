@@ -1,0 +1,173 @@
+#include "authority/repair/transfer_repair.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "authority/state/cut_verification.h"
+#include "protocol/codec/districts.h"
+
+namespace nimbara {
+namespace {
+
+// A survivor's unsaved records may have given a sequence to another entry than the lost ones did.
+bool is_same_entry(const proto::SealedGroup& first, const proto::SealedGroup& second) {
+  return get_outbox_key(first) == get_outbox_key(second);
+}
+
+bool is_same_entry(const proto::ForwardedMessage& first, const proto::ForwardedMessage& second) {
+  return first.message().id() == second.message().id();
+}
+
+template <typename Entry>
+bool has_other_entry(const std::map<std::uint64_t, Entry>& entries, const Entry& entry) {
+  const auto other = entries.find(entry.sequence());
+  return other != entries.end() && !is_same_entry(other->second, entry);
+}
+
+std::string describe_message(const proto::Message& message) {
+  std::vector<std::uint64_t> item_ids;
+  for (const proto::Object& item : message.items()) item_ids.push_back(item.id());
+  return fmt::format("{} {} from object {} to object {} (amount {}, items {})",
+                     message.has_loan() ? "loan" : "message", message.id(), message.sender(),
+                     message.target(), message.amount(), item_ids);
+}
+
+}  // namespace
+
+TransferRepair::TransferRepair(std::span<const AuthoritySnapshot> shards,
+                               std::vector<TransferLog> logs)
+    : shards_(shards), logs_(std::move(logs)), lost_sendings_(shards.size()) {
+  logs_.resize(shards.size());
+  for (std::uint32_t source = 0; source < shards.size(); ++source) {
+    logs_[source].add_outbox(get_transfers(ShardId{source}));
+    for (std::uint32_t destination = 0; destination < shards.size(); ++destination)
+      collect_lost_sendings(ShardId{source}, ShardId{destination});
+  }
+}
+
+void TransferRepair::collect_lost_sendings(ShardId source, ShardId destination) {
+  const TransferLog::Route& sent = logs_[to_number(source)].sent[destination];
+  const TransferLog::Route& received = logs_[to_number(destination)].received[source];
+  const proto::ShardSequences& sequences = get_transfers(source).get_sequences(destination);
+  LostSendings& lost = lost_sendings_[to_number(source)];
+  for (const auto& [sequence, group] : received.groups) {
+    if (sequence == 0 ||
+        (sequence <= sequences.last_sealed_group() && !has_other_entry(sent.groups, group)))
+      continue;
+    for (const proto::Object& object : group.objects()) {
+      if (object.holder() == 0)
+        lost.root_epochs[object.id()] = std::max(lost.root_epochs[object.id()], object.epoch());
+    }
+  }
+  for (const auto& [sequence, forwarded] : received.messages) {
+    if (forwarded.has_message() &&
+        sequence <= get_transfers(destination).get_last_imported_sequence(source) &&
+        (sequence > sequences.last_forwarded() || has_other_entry(sent.messages, forwarded))) {
+      lost.messages[forwarded.message().id()] = &forwarded.message();
+    }
+  }
+}
+
+bool TransferRepair::is_import_lost(ShardId source, const proto::SealedGroup& group) {
+  if (group.sequence() == 0) return false;
+  const ShardId destination{group.destination_shard()};
+  const bool is_in_outbox = get_transfers(source).sealed_groups.contains(get_outbox_key(group));
+  if (!get_transfers(destination).has_imported_group(source, group.sequence()))
+    return !is_in_outbox;
+  const auto& received = logs_[to_number(destination)].received[source].groups;
+  if (received.contains(group.sequence())) return has_other_entry(received, group);
+  // The import is trimmed, and may be another group's. A second copy would be removed again.
+  return is_in_outbox && get_transfers(destination).get_sequences(source).observed_term() >
+                             get_served_position(shards_[to_number(source)].metadata).term();
+}
+
+bool TransferRepair::is_import_lost(ShardId source, const proto::ForwardedMessage& forwarded) {
+  const ShardId destination{forwarded.destination_shard()};
+  if (forwarded.sequence() > get_transfers(destination).get_last_imported_sequence(source))
+    return !get_transfers(source).forwarded_messages.contains({destination, forwarded.sequence()});
+  return has_other_entry(logs_[to_number(destination)].received[source].messages, forwarded);
+}
+
+// Returns whether lost records have sent each root of `group` to a shard that has imported it.
+bool TransferRepair::has_moved_on(const proto::SealedGroup& group) const {
+  return std::ranges::all_of(group.objects(), [&](const proto::Object& object) {
+    return object.holder() != 0 || std::ranges::any_of(lost_sendings_, [&](const auto& lost) {
+             const auto epoch = lost.root_epochs.find(object.id());
+             return epoch != lost.root_epochs.end() && epoch->second >= object.epoch();
+           });
+  });
+}
+
+Arrivals TransferRepair::collect_lost_imports(std::vector<std::string>& repairs) {
+  Arrivals arrivals;
+  for (ShardId source{}; to_number(source) < shards_.size(); source = get_successor(source)) {
+    for (const auto& [destination, sent] : logs_[to_number(source)].sent) {
+      for (const auto& [sequence, group] : sent.groups) {
+        if (!is_import_lost(source, group) || has_moved_on(group)) continue;
+        arrivals.groups.push_back(group);
+        repairs.push_back(fmt::format("shard {} gets the group of object {} as it left shard {}",
+                                      to_number(destination), group.objects(0).id(),
+                                      to_number(source)));
+      }
+      for (const auto& [sequence, forwarded] : sent.messages) {
+        if (!forwarded.has_message() || !is_import_lost(source, forwarded)) continue;
+        const std::uint64_t id = forwarded.message().id();
+        // Lost records have passed it on, or have sent what it returns.
+        if (lost_sendings_[to_number(source)].messages.contains(id) ||
+            lost_sendings_[to_number(destination)].messages.contains(id)) {
+          paid_message_ids_.insert(id);
+          continue;
+        }
+        arrivals.messages.push_back(forwarded);
+        repairs.push_back(fmt::format("shard {} gets the {} again", to_number(destination),
+                                      describe_message(forwarded.message())));
+      }
+    }
+  }
+  return arrivals;
+}
+
+void TransferRepair::erase_sent_messages(std::span<proto::ShardState> states,
+                                         std::vector<std::string>& repairs) {
+  for (std::uint32_t shard = 0; shard < states.size(); ++shard) {
+    auto& messages = *states[shard].mutable_messages();
+    const auto is_sent = [&](const proto::Message& message) {
+      // The lender's lock decides which copy of a loan stays.
+      if (message.has_loan() || !lost_sendings_[shard].messages.contains(message.id()))
+        return false;
+      paid_message_ids_.insert(message.id());
+      repairs.push_back(fmt::format("shard {} drops the {}, which it has sent on", shard,
+                                    describe_message(message)));
+      return true;
+    };
+    messages.erase(std::remove_if(messages.begin(), messages.end(), is_sent), messages.end());
+  }
+}
+
+void TransferRepair::debit_senders(std::span<proto::ShardState> states,
+                                   std::vector<std::string>& repairs) const {
+  for (std::uint32_t shard = 0; shard < states.size(); ++shard) {
+    const LostSendings& lost = lost_sendings_[shard];
+    std::map<std::uint64_t, std::int64_t> debts;  // By sender.
+    for (const auto& [id, message] : lost.messages) {
+      // A sender that has left the shard since then has taken its balance along.
+      if (message->amount() <= 0 || message->is_returned() || message->is_recovered() ||
+          get_object_shard(ObjectId{id}) != ShardId{shard} || paid_message_ids_.contains(id) ||
+          lost.root_epochs.contains(message->sender()))
+        continue;
+      std::int64_t& debt = debts[message->sender()];
+      debt += std::min(message->amount(), INT64_MAX - debt);
+    }
+    for (proto::Object& sender : *states[shard].mutable_objects()) {
+      const auto debt = debts.find(sender.id());
+      if (debt == debts.end() || sender.data().borrower() != 0) continue;
+      const std::int64_t amount = std::min(debt->second, sender.data().balance());
+      sender.mutable_data()->set_balance(sender.data().balance() - amount);
+      repairs.push_back(fmt::format("object {} pays {} of the {} that it has sent to other shards",
+                                    sender.id(), amount, debt->second));
+    }
+  }
+}
+
+}  // namespace nimbara

@@ -1,0 +1,53 @@
+// Completes the transfers of which a forced recovery has lost one half, from the other shard's log.
+// A **lost sending** is an entry that its destination has imported, and that its source's log
+// lacks. A **lost import** is an entry that its destination lacks, and that its source will not
+// send again.
+#pragma once
+
+#include <set>
+#include <span>
+
+#include "authority/repair/transfer_log.h"
+
+namespace nimbara {
+
+// Entries that their destinations have yet to get.
+struct Arrivals {
+  std::vector<proto::SealedGroup> groups;
+  std::vector<proto::ForwardedMessage> messages;
+};
+
+// Call the methods in their order. Each describes its changes in `repairs`.
+class TransferRepair {
+ public:
+  // Both are indexed by shard. `logs` may be empty.
+  TransferRepair(std::span<const AuthoritySnapshot> shards, std::vector<TransferLog> logs);
+
+  [[nodiscard]] Arrivals collect_lost_imports(std::vector<std::string>& repairs);
+  // Drops the pending messages that lost records have sent to another shard.
+  void erase_sent_messages(std::span<proto::ShardState> states, std::vector<std::string>& repairs);
+  // Takes the amounts of the other lost sendings from their senders. `states` has no duplicates.
+  void debit_senders(std::span<proto::ShardState> states, std::vector<std::string>& repairs) const;
+
+ private:
+  struct LostSendings {
+    std::map<std::uint64_t, const proto::Message*> messages;  // By id.
+    std::map<std::uint64_t, std::uint64_t> root_epochs;       // The highest of each root.
+  };
+
+  [[nodiscard]] const TransferState& get_transfers(ShardId shard) const {
+    return shards_[to_number(shard)].metadata.transfers;
+  }
+  void collect_lost_sendings(ShardId source, ShardId destination);
+  [[nodiscard]] bool is_import_lost(ShardId source, const proto::SealedGroup& group);
+  [[nodiscard]] bool is_import_lost(ShardId source, const proto::ForwardedMessage& forwarded);
+  [[nodiscard]] bool has_moved_on(const proto::SealedGroup& group) const;
+
+  std::span<const AuthoritySnapshot> shards_;
+  std::vector<TransferLog> logs_;
+  std::vector<LostSendings> lost_sendings_;  // By source.
+  // The lost sendings whose amounts the surviving records have taken from their senders.
+  std::set<std::uint64_t> paid_message_ids_;
+};
+
+}  // namespace nimbara
