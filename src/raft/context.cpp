@@ -71,7 +71,6 @@ std::vector<std::string> Context::list_required_seeds() const {
   }
   std::vector<std::string> addresses = options.seed_addresses;
   std::erase(addresses, options.address);
-  for (const std::string& address : membership.removed_addresses) std::erase(addresses, address);
   return addresses;
 }
 

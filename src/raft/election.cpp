@@ -18,8 +18,6 @@ constexpr double non_voter_timer_factor = 4;
 // Among two candidates in one term, the preferred one retries early, in case the vote is split.
 constexpr double split_vote_timer_factor = 0.2;
 constexpr Duration seed_warning_interval = 5s;
-// Counts from the start. A seed that never connects may be a former or a future member.
-constexpr Duration seed_connection_timeout = 5s;
 
 Trust classify_grant(const std::map<std::string, Claim>& grants, const Member& member) {
   const auto grant = grants.find(member.address);
@@ -94,12 +92,7 @@ void Election::handle_resignation() {
   restart_timer();
 }
 
-void Election::handle_connection_established(const std::string& address) {
-  request_time_ = context_.now;
-  if (!grants_.contains(address) &&
-      std::ranges::count(context_.list_required_seeds(), address) != 0)
-    pending_seed_addresses_.insert(address);
-}
+void Election::handle_connection_established() { request_time_ = context_.now; }
 
 std::strong_ordering Election::compare_with_own_log(const wire::VoteRequest& request) const {
   const LogIndex last_index = context_.log.get_last_index();
@@ -167,7 +160,6 @@ void Election::handle_vote_grant(const wire::Envelope& envelope) {
        std::ranges::count(list_awaited_seeds(), address) == 0)) {
     return;
   }
-  pending_seed_addresses_.erase(address);
   if (!confirmations_) {
     grants_[address] = read_sender_claim(envelope);
   } else if (const auto vote = grants_.find(address);
@@ -206,9 +198,15 @@ bool Election::is_forced_recovery() const {
          });
 }
 
+// Every survivor may have missed an earlier forced recovery, whose term only the time bounds.
+Term Election::choose_recovery_term() const {
+  const auto& get_wall_time_s = context_.options.get_wall_time_s;
+  return Term{std::max(to_number(context_.term) + forced_recovery_term_increment,
+                       get_wall_time_s ? get_wall_time_s() * forced_recovery_term_increment : 0)};
+}
+
 void Election::start_candidacy() {
-  const std::uint64_t term_increment = is_forced_recovery() ? forced_recovery_term_increment : 1;
-  context_.term = Term{to_number(context_.term) + term_increment};
+  context_.term = is_forced_recovery() ? choose_recovery_term() : get_successor(context_.term);
   context_.writes.add_term(context_.term);
   handle_term_change();
   vote_ = Candidate{context_.options.address, context_.incarnation};
@@ -218,10 +216,7 @@ void Election::start_candidacy() {
 std::vector<std::string> Election::list_awaited_seeds() const {
   if (phase_ != Phase::pre_vote) return {};
   std::vector<std::string> addresses = context_.list_required_seeds();
-  std::erase_if(addresses, [&](const std::string& address) {
-    return grants_.contains(address) ||
-           (context_.now >= seed_connection_timeout && !pending_seed_addresses_.contains(address));
-  });
+  std::erase_if(addresses, [&](const std::string& address) { return grants_.contains(address); });
   return addresses;
 }
 

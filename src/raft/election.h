@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "raft/context.h"
 #include "raft/recovery_vote_filter.h"
@@ -23,7 +22,7 @@ class Election {
   void handle_leader_loss();
   // This replica stopped leading; the others get the first attempt.
   void handle_resignation();
-  void handle_connection_established(const std::string& address);
+  void handle_connection_established();
   void handle_vote_request(const wire::Envelope& envelope);
   // For a forced recovery. `position` may be from a message of any term.
   void record_log_position(const std::string& address, const wire::VoteRequest& position) {
@@ -52,6 +51,7 @@ class Election {
   [[nodiscard]] std::vector<std::string> list_awaited_seeds() const;
   [[nodiscard]] bool has_won_phase() const;
   [[nodiscard]] bool is_forced_recovery() const;
+  [[nodiscard]] Term choose_recovery_term() const;
   // Returns whether a won vote is confirmed or needs no confirmation. Otherwise requests that.
   [[nodiscard]] bool confirm_votes();
   [[nodiscard]] std::strong_ordering compare_with_own_log(const wire::VoteRequest& request) const;
@@ -76,8 +76,6 @@ class Election {
   int attempt_count_ = 0;  // Pre-votes started or conceded in this term since a leader was heard.
   Duration request_time_{};
   Duration seed_warning_time_{};  // The time of the latest warning about awaited seeds.
-  // The required seeds that have connected, and have granted no pre-vote since.
-  std::set<std::string> pending_seed_addresses_;
   std::map<std::string, Claim> grants_;
   // Present while grants_, which then no longer changes, awaits its confirmation.
   std::optional<std::map<std::string, Claim>> confirmations_;

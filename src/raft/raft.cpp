@@ -303,7 +303,7 @@ void Node::handle_connection_established(const std::string& address) {
   if (auto* replicator = roles_->find_replicator(address)) {
     replicator->handle_connection_established();
   }
-  roles_->election.handle_connection_established(address);
+  roles_->election.handle_connection_established();
   roles_->join_time = {};
 }
 

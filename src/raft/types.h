@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -82,6 +83,8 @@ struct Options {
   // voter needs their pre-votes after its start, since its disk may precede their promotion.
   std::vector<std::string> seed_addresses;
   std::uint64_t seed = 0;  // Must differ at each start: the incarnation is drawn from it.
+  // Seconds since 1970, which bound the term of a forced recovery from below. It may be empty.
+  std::function<std::uint64_t()> get_wall_time_s;
 
   Duration heartbeat_interval = 50ms;
   // The timeout is this minimum plus a multiple of the round trip, times a random 1 to 1.4.

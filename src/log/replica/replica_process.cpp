@@ -29,6 +29,9 @@ raft::Options make_raft_options(Environment& environment, const ReplicaOptions& 
   result.address = options.address;
   result.seed_addresses = options.join_addresses;
   result.seed = environment.draw_random_number();
+  result.get_wall_time_s = [&environment]() -> std::uint64_t {
+    return std::max<std::int64_t>(environment.get_wall_time().time_since_epoch() / 1s, 0);
+  };
   return result;
 }
 
