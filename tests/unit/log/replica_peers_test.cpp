@@ -219,12 +219,18 @@ TEST(ReplicaPeersTest, NewReplicaJoinsOnlyOnceItsAddressCanBeDialled) {
   EXPECT_TRUE(replica.get_process().get_raft_status().is_verified);
 }
 
-TEST(ReplicaPeersTest, SoleVoterRestartsWithASeedThatIsNotRunning) {
+TEST(ReplicaPeersTest, SoleVoterAwaitsASeedThatIsNotRunningUntilItIsNoSeed) {
   ReplicaCluster cluster(7, /*voter_count=*/1);
   ASSERT_TRUE(cluster.wait_for_agreement());
   Replica& replica = cluster.replicas.front();
   replica.host->kill();
   replica.options.join_addresses = {"absent:1"};
+  cluster.start_replica(replica);
+  cluster.simulation.run_for(20s);
+  EXPECT_FALSE(replica.get_process().get_raft_status().is_leader);
+
+  replica.host->kill();
+  replica.options.join_addresses = {replica.options.address};
   cluster.start_replica(replica);
   EXPECT_EQ(cluster.wait_for_leader(), &replica);
 }
@@ -235,14 +241,18 @@ TEST(ReplicaPeersTest, SoleVoterDoesNotAwaitASeedThatStoppedAfterItsPreVote) {
     ReplicaCluster cluster(random_seed, /*voter_count=*/1);
     ASSERT_TRUE(cluster.wait_for_agreement());
     Replica& seed = cluster.add_replica();
+    Replica& late_seed = cluster.add_replica();
     Replica& voter = cluster.replicas.front();
     voter.host->kill();
-    for (Replica* replica : {&seed, &voter}) {
-      replica->options.join_addresses = {voter.options.address, seed.options.address, "absent:1"};
-      cluster.start_replica(*replica);
+    for (Replica* replica : {&seed, &voter, &late_seed}) {
+      replica->options.join_addresses = {voter.options.address, seed.options.address,
+                                         late_seed.options.address};
+      if (replica != &late_seed) cluster.start_replica(*replica);
     }
     cluster.simulation.run_for(3s);
     seed.host->kill();
+    cluster.simulation.run_for(3s);
+    cluster.start_replica(late_seed);
     EXPECT_EQ(cluster.wait_for_leader(), &voter) << "random_seed " << random_seed;
   }
 }

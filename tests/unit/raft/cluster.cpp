@@ -200,6 +200,7 @@ void Cluster::start_replica(int replica_index) {
       if (spare.process_number == 0) std::erase(options.seed_addresses, spare.address);
     }
   }
+  if (!replica.has_seeds) options.seed_addresses.clear();
   replica.node = std::make_unique<Node>(options, replica.disk.stored, now_);
   replica.process_number = ++process_count_;
   replica.written = replica.disk;

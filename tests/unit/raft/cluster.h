@@ -50,7 +50,8 @@ struct Replica {
   std::optional<LogIndex> unverified_commit_index;  // The commit index when the process started.
   Instant poll_time;
   bool is_paused = false;
-  bool is_recovery_forced = false;  // Applies at each start.
+  bool is_recovery_forced = false;  // Applies at each start, as does has_seeds.
+  bool has_seeds = true;
   std::vector<std::function<void()>> deferred_events;
   int restored_snapshot_count = 0;
   std::size_t received_message_count = 0;

@@ -164,11 +164,8 @@ TEST(RaftIdentityTest, OldDiskOfASoleVoterAwaitsAConnectedSeedWithoutATimeout) {
   EXPECT_EQ(restart_former_sole_voter(/*is_seed_running=*/true), "");
 }
 
-// Expected to fail: a limit of docs/internals/consensus.md. The disk, the seeds and the input equal
-// those of a restart before the growth.
-TEST(RaftIdentityTest, KnownDefectOldDiskOfASoleVoterElectsItselfWithoutAReachableSeed) {
-  const std::string violation = restart_former_sole_voter(/*is_seed_running=*/false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "leader completeness");
+TEST(RaftIdentityTest, OldDiskOfASoleVoterAwaitsUnreachableSeeds) {
+  EXPECT_EQ(restart_former_sole_voter(/*is_seed_running=*/false), "");
 }
 
 // Replica 0 must be the leader.
@@ -221,7 +218,7 @@ TEST(RaftIdentityTest, SupersededProcessIsVerifiedAgain) {
   scenario.commit_command("with the original process");
 }
 
-TEST(RaftIdentityTest, SoleVoterRestartsWithoutItsRemovedSeeds) {
+TEST(RaftIdentityTest, SoleVoterAwaitsItsRemovedSeedsUntilItsRecoveryIsForced) {
   Scenario scenario;
   for (const int index : {1, 2}) {
     ASSERT_EQ(scenario.change_membership(0, &Node::remove_member, std::to_string(index)),
@@ -231,13 +228,16 @@ TEST(RaftIdentityTest, SoleVoterRestartsWithoutItsRemovedSeeds) {
   }
 
   scenario.restart_replica(0);
+  scenario.run_for(20s);
+  EXPECT_FALSE(scenario.get_status(0).is_leader);
 
+  scenario.get_replica(0).is_recovery_forced = true;
+  scenario.restart_replica(0);
   scenario.commit_command("after the restart");
 }
 
-// Expected to fail: a limit of docs/internals/consensus.md. The disk, the seeds and the input equal
-// those of the previous test.
-TEST(RaftIdentityTest, KnownDefectOldDiskOfASoleVoterIgnoresAnAddressThatWasAddedAgain) {
+// The disk, the seeds and the input equal those of the previous test.
+TEST(RaftIdentityTest, OldDiskOfASoleVoterAwaitsAnAddressThatWasAddedAgain) {
   Scenario scenario({.voter_count = 2});
   ASSERT_EQ(scenario.change_membership(0, &Node::remove_member, "1"), ChangeResult::accepted);
   scenario.run_for(1s);
@@ -245,6 +245,26 @@ TEST(RaftIdentityTest, KnownDefectOldDiskOfASoleVoterIgnoresAnAddressThatWasAdde
   scenario.restart_replica(1, scenario.make_empty_disk());
   scenario.wait_until("the promotion", [&] { return count_voters(scenario, 0) == 2; });
   scenario.commit_command("saved");
+
+  const std::string violation = catch_violation([&] {
+    scenario.restart_replica(0, old_disk);
+    scenario.run_for(3s);
+  });
+
+  ASSERT_EQ(violation, "");
+  scenario.wait_for_convergence();
+}
+
+// Expected to fail: a limit of docs/internals/consensus.md. The disk, the seeds and the input equal
+// those of a restart before the growth.
+TEST(RaftIdentityTest, KnownDefectOldDiskOfASoleVoterElectsItselfWithoutASeed) {
+  Scenario scenario({.voter_count = 1, .spare_count = 2});
+  const Disk old_disk = scenario.get_replica(0).disk;
+  for (const int index : {1, 2}) scenario.start_replica(index);
+  scenario.wait_until("the promotions", [&] { return count_voters(scenario, 0) == 3; });
+  scenario.commit_command("saved");
+  for (const int index : {1, 2}) scenario.crash_replica(index);
+  scenario.get_replica(0).has_seeds = false;
 
   const std::string violation = catch_violation([&] {
     scenario.restart_replica(0, old_disk);
