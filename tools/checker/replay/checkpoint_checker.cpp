@@ -155,6 +155,8 @@ proto::ShardState CheckpointChecker::describe_metadata() const {
     sequences.mutable_later_imported_groups()->Assign(groups.later_imported.begin(),
                                                       groups.later_imported.end());
     sequences.set_observed_index(state_.shard->observed_indexes[ShardId{other}]);
+    sequences.set_observed_term(state_.shard->observed_terms[ShardId{other}]);
+    sequences.set_fence_term(state_.shard->fence_terms[ShardId{other}]);
     for (const std::uint64_t id : state_.shard->recovery_ids[ShardId{other}])
       sequences.add_recovery_ids(id);
     if (ShardId{other} == state_.shard->id || sequences.ByteSizeLong() == 0) continue;

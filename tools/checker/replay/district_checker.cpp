@@ -23,6 +23,7 @@ bool has_grant(const proto::DumpEntry& entry, const proto::Object& root) {
 using enum Promise;
 
 bool DistrictChecker::has_applied_causes(ShardId shard, const proto::DumpEntry& entry) const {
+  if (!recoveries_.has_observed_records(entry)) return false;
   if (entry.verdict() != proto::VERDICT_ACCEPTED) return true;
   if (entry.record().has_observe_shard())
     return recoveries_.has_observed_record(entry.record().observe_shard());

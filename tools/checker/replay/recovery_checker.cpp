@@ -1,6 +1,7 @@
 #include "tools/checker/replay/recovery_checker.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace nimbara::bench {
 
@@ -21,6 +22,8 @@ void RecoveryChecker::fence_shard(const proto::FenceShard& record) {
   for (const std::uint64_t id : record.recovery_ids()) {
     if (std::ranges::count(ids, id) == 0) ids.push_back(id);
   }
+  std::uint64_t& term = state_.shard->fence_terms[ShardId{record.shard()}];
+  term = std::max(term, record.term());
 }
 
 void RecoveryChecker::observe_shard(const proto::ObserveShard& record) {
@@ -30,11 +33,36 @@ void RecoveryChecker::observe_shard(const proto::ObserveShard& record) {
   }
   std::uint64_t& index = state_.shard->observed_indexes[ShardId{record.shard()}];
   index = std::max(index, record.index());
+  std::uint64_t& term = state_.shard->observed_terms[ShardId{record.shard()}];
+  term = std::max(term, record.term());
+}
+
+void RecoveryChecker::apply_observations(const proto::DumpEntry& entry) {
+  for (const proto::ObserveShard& observation : entry.record().observations())
+    observe_shard(observation);
+  if (entry.verdict() != proto::VERDICT_ACCEPTED) return;
+  for (const proto::ObserveShard& observation : entry.record().session_record().observations()) {
+    constexpr std::uint64_t recovery_step = 1'000'000;
+    if (observation.term() / recovery_step <
+        state_.shard->fence_terms[ShardId{observation.shard()}] / recovery_step) {
+      state_.report({crash_survival}, "term {} of shard {} is observed after its fence",
+                    observation.term(), observation.shard());
+    }
+    observe_shard(observation);
+  }
+}
+
+bool RecoveryChecker::has_observed_records(const proto::DumpEntry& entry) const {
+  const auto has_record = std::bind_front(&RecoveryChecker::has_observed_record, this);
+  return std::ranges::all_of(entry.record().observations(), has_record) &&
+         (entry.verdict() != proto::VERDICT_ACCEPTED ||
+          std::ranges::all_of(entry.record().session_record().observations(), has_record));
 }
 
 bool RecoveryChecker::has_observed_record(const proto::ObserveShard& record) const {
   return record.shard() < state_.shards.size() &&
-         state_.shards[record.shard()].last_record_index >= record.index();
+         state_.shards[record.shard()].last_record_index >= record.index() &&
+         state_.shards[record.shard()].last_record_term >= record.term();
 }
 
 void RecoveryChecker::check_fenced_record(const proto::Record& record) {

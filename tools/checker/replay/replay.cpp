@@ -22,7 +22,12 @@ void Replay::apply_entry(ShardId shard, const proto::DumpEntry& entry,
     checkpoints_.check_final_read(*std::exchange(state_.shard->final_read, nullptr));
   }
   if (entry.has_checkpoint()) return checkpoints_.check_checkpoint(entry.checkpoint());
-  if (!entry.has_record()) return;
+  // A feed may name an entry of Raft itself, but the entries of an election replace lost ones.
+  if (!entry.has_record()) {
+    if (!state_.shard->is_fenced && entry.term() == state_.shard->last_record_term)
+      state_.shard->last_record_index = state_.index;
+    return;
+  }
   state_.time = std::max(state_.time, time);
   state_.world_time_us = entry.record().world_time_us();
   const auto [term, is_new_term] = state_.shard->term_ends.try_emplace(entry.term());
@@ -30,9 +35,12 @@ void Replay::apply_entry(ShardId shard, const proto::DumpEntry& entry,
     std::prev(term)->second.next_index = state_.index;
   term->second.world_time_us = state_.world_time_us;
   state_.sealed_roots.clear();
-  if (!state_.shard->is_fenced && !entry.record().has_fence_lost_records())
+  if (!state_.shard->is_fenced && !entry.record().has_fence_lost_records()) {
     state_.shard->last_record_index = state_.index;
+    state_.shard->last_record_term = entry.term();
+  }
   recoveries_.check_fenced_record(entry.record());
+  recoveries_.apply_observations(entry);
   if (entry.verdict() == proto::VERDICT_ACCEPTED) {
     apply_record(entry);
   } else {
@@ -109,6 +117,7 @@ void Replay::apply_record(const proto::DumpEntry& entry) {
     case proto::Record::kFinishReconciliation:
       state_.shard->is_fenced = false;
       state_.shard->last_record_index = state_.index;
+      state_.shard->last_record_term = entry.term();
       break;
     case proto::Record::kChangePlayerSlots:
       change_player_slots(record.change_player_slots(), state_);

@@ -106,7 +106,10 @@ struct ReplayedShard {
   std::uint64_t last_record_index = 0;    // Apart from those of a fence, which replace lost ones.
   bool is_fenced = false;
   std::map<ShardId, std::vector<std::uint64_t>> recovery_ids;  // Also its own.
+  std::uint64_t last_record_term = 0;                          // Of last_record_index.
   std::map<ShardId, std::uint64_t> observed_indexes;
+  std::map<ShardId, std::uint64_t> observed_terms;
+  std::map<ShardId, std::uint64_t> fence_terms;
   struct TermEnd {
     std::uint64_t next_index = UINT64_MAX;  // The index of the first record of a later term.
     std::int64_t world_time_us = 0;         // The time of its last record.
