@@ -4,8 +4,10 @@
 #include <gmock/gmock.h>
 
 #include "authority/repair/cut_repair.h"
+#include "authority/state/log_lineage.h"
 #include "core/planted_bugs.h"
 #include "log_store/bootstrap.h"
+#include "log_store/dump.h"
 #include "log_store/replica_storage.h"
 #include "objects/state_codec.h"
 #include "tests/simulator/random_workload.h"
@@ -65,6 +67,11 @@ class RecoveryRun {
       for (const SimulatedCity::Replica& destination : city_.replicas) {
         if (source.shard != destination.shard)
           city_.cluster.get_network().block(*source.host, *destination.host);
+      }
+      // A node reads the objects across its border. The nodes are pinned to the shards in turn.
+      for (std::size_t index = 0; index < city_.nodes.size(); ++index) {
+        if (index % shard_count_ != to_number(source.shard))
+          city_.cluster.get_network().block(*source.host, *city_.nodes[index]);
       }
     }
     city_.cluster.run_for(300ms);
@@ -150,8 +157,20 @@ class RecoveryRun {
     }
   }
 
+  std::vector<TransferLog> read_transfer_logs(const std::vector<AuthoritySnapshot>& snapshots) {
+    std::vector<TransferLog> logs(shard_count_);
+    for (const ShardId shard : city_.list_shards()) {
+      const auto add_record = [&](const ShardMetadata& metadata, const auto&... arguments) {
+        if (metadata.index <= snapshots[to_number(shard)].metadata.index)
+          logs[to_number(shard)].add_record(metadata, arguments...);
+      };
+      std::ignore = replay_stored_log(*city_.find_leader(shard)->disk, {"/data"}, add_record);
+    }
+    return logs;
+  }
+
   void check_repair(const std::vector<AuthoritySnapshot>& snapshots) {
-    const RepairedCut cut = repair_cut(snapshots);
+    const RepairedCut cut = repair_cut(snapshots, [&] { return read_transfer_logs(snapshots); });
     result_.repairs = cut.losses;
     const CityInventory inventory(cut.states);
     for (const auto& [id, count] : CityInventory(to_states(snapshots)).copy_counts) {
@@ -224,6 +243,7 @@ class RecoveryRun {
     }
     for (proto::ShardState& state : states) {
       for (proto::Session& session : *state.mutable_sessions()) session.set_is_closed(true);
+      restart_terms(state);
       std::string bytes;
       append_encoded_state(proto::ShardState(state), bytes);
       bootstrap_restored_shard(voters[state.definition().shard()], LogIndex{state.index()}, bytes,

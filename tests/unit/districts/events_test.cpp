@@ -139,8 +139,23 @@ TEST_F(EventsTest, GatewayDoesNotWaitForTheIndexesThatAForcedRecoveryLost) {
   wait_until([&] { return get_client().is_logged_in(); }, 5s);
 }
 
+TEST_F(EventsTest, OnlyASessionThatHasShownALostRecordExpires) {
+  start_client(/*is_service=*/false);
+  run_command(get_client().get_character(), make_teleport(1900, 105));
+  cluster.run_for(15s);
+  lose_records(2, [] {});
+  ASSERT_TRUE(get_client().is_logged_in());
+  lose_records(1, [&] {
+    cluster.run_for(200ms);
+    ASSERT_EQ(run_action(speaker_, {}, make_teleport(1900, 104)), proto::RESULT_OK);
+  });
+  EXPECT_EQ(end_reason_, SessionEndReason::expired);
+}
+
+// The listener's view does not reach the speaker's district, so its session continues.
 TEST_F(EventsTest, EventBelowTheIndexOfALostEventIsDelivered) {
   start_client(/*is_service=*/false);
+  run_command(get_client().get_character(), make_teleport(100, 100));
   lose_records(1, [&] {
     cluster.run_for(10s);
     run_command({}, "announce { text: 'lost' }");

@@ -56,8 +56,7 @@ if (!IS_CONTROL) {
 }
 const isUndone = isBackupPaused && !IS_CONTROL;
 expectEqual("the item counts", String(await callAll(clients, "count_items")), isUndone ? "1,0" : "0,1");
-// The replicas have no record of the sender's debit, as the restore has announced.
-const expectedChanges = isUndone ? [0, 0] : [isFromReplicas && !IS_CONTROL ? 0 : -10, 10];
+const expectedChanges = isUndone ? [0, 0] : [-10, 10];
 expectEqual("the balances", String(await callAll(clients, "get_balance")), String(expectedChanges.map((change) => initialBalance + change)));
 await teleportPlayer(clients[1], 1900, 50);
 expectEqual("the result of an action after a crossing", (await clients[1].actions.call("ping")).code, "ok");
