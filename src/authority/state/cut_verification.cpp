@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "core/planted_bugs.h"
+#include "core/recovery_term.h"
 #include "protocol/codec/districts.h"
 #include "protocol/codec/observations.h"
 
@@ -60,12 +61,13 @@ proto::ObserveShard get_served_position(const ShardMetadata& metadata) {
       to_number(get_last_served_index(metadata)));
 }
 
-// A log with a record of a later term has every saved record of the earlier terms. A log that ends
-// in an earlier term may have unsaved records at the observed index.
+// A log that ends in an earlier term may have unsaved records at the observed index. One that
+// serves after a later recovery has passed the fence, and the observation is of a rejected record.
 bool has_observed_record(const ShardMetadata& subject, const proto::ObserveShard& observation) {
   const proto::ObserveShard position = get_served_position(subject);
-  if (observation.term() != 0 && position.term() != observation.term())
-    return position.term() > observation.term();
+  if (position.term() < observation.term()) return false;
+  if (observation.term() != 0 && has_recovery_between(observation.term(), position.term()))
+    return true;
   // The index of a feed may be that of an entry of Raft itself.
   return (subject.transfers.is_fenced ? position.index() : to_number(subject.index)) >=
          observation.index();
