@@ -184,6 +184,11 @@ class BackupTest : public testing::TestWithParam<std::size_t> {
       EXPECT_GT(state.last_session(), to_number(original.last_session));
       state.set_last_counter(original.last_counter);
       state.set_last_session(to_number(original.last_session));
+      for (proto::ShardSequences& sequences : *state.mutable_shard_sequences()) {
+        EXPECT_EQ(sequences.observed_term(), 0U);
+        sequences.set_observed_term(
+            original.transfers.get_sequences(ShardId{sequences.shard()}).observed_term());
+      }
       for (proto::Session& session : *state.mutable_sessions()) {
         EXPECT_TRUE(session.is_closed());
         session.set_is_closed(session.node_name().empty());
