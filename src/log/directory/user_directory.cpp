@@ -39,7 +39,7 @@ proto::Record make_record(proto::ChangeUser change) {
 }
 
 void add_query_entries(const AccountState& state, const CharacterReports& reports,
-                       proto::CharacterQuery& query) {
+                       const proto::ObserveShard& position, proto::CharacterQuery& query) {
   for (const ObjectId id : state.characters) {
     const Character* character = find_row_character(state.row, id);
     if (character == nullptr ? reports.contains(id) : !needs_report(state.row, *character))
@@ -48,7 +48,7 @@ void add_query_entries(const AccountState& state, const CharacterReports& report
     entry.set_character(to_number(id));
     if (character == nullptr) continue;
     *entry.mutable_copy() = make_user_copy(state.row, *character);
-    *entry.mutable_copy()->mutable_observation() = get_served_position(authority_.get_metadata());
+    *entry.mutable_copy()->mutable_observation() = position;
     entry.set_deletion_claims(character->deletion().claims());
   }
 }
@@ -175,7 +175,7 @@ bool UserDirectory::advance_job(const std::string& account, Job& job, proto::Cha
     job.query_interval = {};
   }
   if (needs_query && now >= job.query_time) {
-    add_query_entries(state, job.reports, query);
+    add_query_entries(state, job.reports, get_served_position(authority_.get_metadata()), query);
     job.query_interval = std::clamp(2 * job.query_interval, min_query_interval, max_query_interval);
     job.query_time = now + job.query_interval;
   }
