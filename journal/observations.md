@@ -26,6 +26,8 @@ One function classifies every type of `ShardMessage`, and the compiler asks for 
   would be later than the seal.
 - **A leader's first record depends on nothing.** A node observes a neighbour's term as soon as it reads its feed. If that
   term's first record were an import that follows the node's record, a reader of both logs would wait forever.
+- **The leader matched an administrator's proposal to its record by bytes.** A record that got an observation had no reply,
+  which stalled a backup's barrier under load (`BackupTest`). The comparison now omits observations, like the times.
 - **A restore starts the terms again,** so it clears the saved ones.
 - **The history ignores observations.** It would otherwise stall whenever a shard stops with an unread last record, because
   nodes read across borders all the time. A backup waits, since its end must be a consistent cut.

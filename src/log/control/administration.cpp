@@ -22,6 +22,7 @@ std::string serialize_without_times(proto::Record record) {
   record.clear_world_time_us();
   record.clear_is_leader_start();
   record.clear_leader_term();
+  record.clear_observations();
   return record.SerializeAsString();
 }
 

@@ -69,6 +69,7 @@ std::string RecordProposer::serialize_with_times(proto::Record record, Instant n
   record.set_is_leader_start(!has_stamped_record_);
   record.set_leader_term(has_stamped_record_ ? 0 : to_number(term_));
   has_stamped_record_ = true;
+  record.clear_observations();  // An administrator's proposal may have any field.
   observations_.take_unsaved_positions(*record.mutable_observations());
   record.set_wall_time_us(to_microseconds(environment_.get_wall_time().time_since_epoch()));
   record.set_world_time_us(get_world_time_us(now));
