@@ -29,8 +29,8 @@ One function classifies every type of `ShardMessage`, and the compiler asks for 
 - **The leader matched an administrator's proposal to its record by bytes.** A record that got an observation had no reply,
   which stalled a backup's barrier under load (`BackupTest`). The comparison now omits observations, like the times.
 - **A restore starts the terms again,** so it clears the saved ones.
-- **The history ignores observations.** It would otherwise stall whenever a shard stops with an unread last record, because
-  nodes read across borders all the time. A backup waits, since its end must be a consistent cut.
+- **The history waits for observed records too.** At first it did not, so that a stopped shard would stall it less often.
+  But a restore replays in the history's order, which then contradicted the cut's (`RestoresAnyTimeOfAContinuousBackup`).
 
 ## Cost
 

@@ -6,5 +6,5 @@
 - **Cause.** Shard 0 freed a slot on another shard's report, and saved no dependency on it.
 - **Fix.** A report of a logout is an observation, and a backup's cut has every observed record.
 - **Test.** `fixed/backup/k78_restore_exceeds_player_limit.js`.
-- **Cost.** While a shard is down, a backup also waits with the records that have read its last, unread ones. The
-  history does not.
+- **Cost.** While a shard is down, a backup and the history also wait with the records that have read its last, unread
+  ones.

@@ -76,8 +76,7 @@ std::optional<ShardId> ChainReplay::select_next_shard() const {
     if (records.empty() || records.front().stored_position > lowest_position) continue;
     const LogIndex index = get_successor(state_.get_shard(shard).get_index());
     if ((databases_ == nullptr || databases_->order.is_next_record(shard, index)) &&
-        state_.has_dependencies_applied(shard, records.front().record) &&
-        state_.has_observations_applied(records.front().record)) {
+        state_.has_dependencies_applied(shard, records.front().record)) {
       next_shard = shard;
       lowest_position = records.front().stored_position;
     }

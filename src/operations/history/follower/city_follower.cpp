@@ -197,7 +197,7 @@ void CityFollower::request_leader_indexes() {
     link.state_age.trim_samples(state_.get_shard(shard).get_index());
     request_leader_index(link);
     ++link.unanswered_request_count;
-    if (link.next_record && !is_record_ready(shard, *link.next_record)) {
+    if (link.next_record && !state_.has_dependencies_applied(shard, *link.next_record)) {
       ++link.blocked_request_count;
     }
     shard = get_successor(shard);
@@ -234,11 +234,6 @@ void CityFollower::check_leader_starts() {
   }
 }
 
-bool CityFollower::is_record_ready(ShardId shard, const proto::Record& record) const {
-  return state_.has_dependencies_applied(shard, record) &&
-         (!awaits_observations_ || state_.has_observations_applied(record));
-}
-
 // Takes the earliest record that may be applied. It does not wait for a shard that has none.
 std::optional<ShardId> CityFollower::select_next_shard() {
   std::optional<ShardId> next_shard;
@@ -250,7 +245,7 @@ std::optional<ShardId> CityFollower::select_next_shard() {
     if (element->is_state) return shard;
     if (!link.next_record) parse_record(element->bytes, link.next_record.emplace());
     if ((!next_shard || link.next_record->wall_time_us() < earliest_time_us) &&
-        (!is_order_causal_ || is_record_ready(shard, *link.next_record))) {
+        (!is_order_causal_ || state_.has_dependencies_applied(shard, *link.next_record))) {
       next_shard = shard;
       earliest_time_us = link.next_record->wall_time_us();
     }

@@ -32,9 +32,6 @@ class CityFollower {
 
   // Passes each shard's elements on without waiting for those of other shards.
   void ignore_causal_order() { is_order_causal_ = false; }
-  // For a consumer that needs no consistent cut: a record does not wait for those that it has only
-  // read, which a stopped shard may not have sent yet.
-  void ignore_observations() { awaits_observations_ = false; }
   // Call it before the follower is discarded in a process that continues.
   void close_connections();
 
@@ -95,7 +92,6 @@ class CityFollower {
   void handle_leader_reply(ShardLink& link, const proto::StreamReply& reply);
   // Throws if a replica has another log than the one from which the state was computed.
   void check_leader_starts();
-  [[nodiscard]] bool is_record_ready(ShardId shard, const proto::Record& record) const;
   [[nodiscard]] std::optional<ShardId> select_next_shard();
   // Returns whether elements may remain.
   [[nodiscard]] bool consume_elements();
@@ -105,7 +101,6 @@ class CityFollower {
   LogConsumer& consumer_;
   StreamStart start_;
   bool is_order_causal_ = true;
-  bool awaits_observations_ = true;
   std::deque<ShardLink> links_;
   Instant next_leader_request_time_;
 };

@@ -114,16 +114,15 @@ std::uint64_t CityState::get_last_action_sequence(ObjectId character) const {
   return 0;
 }
 
-bool CityState::has_observations_applied(const proto::Record& record) const {
+bool CityState::has_dependencies_applied(ShardId shard, const proto::Record& record) const {
   const auto is_applied = [&](const proto::ObserveShard& observation) {
     return observation.shard() < shards_.size() &&
            has_observed_record(shards_[observation.shard()].authority.get_metadata(), observation);
   };
-  return std::ranges::all_of(record.observations(), is_applied) &&
-         std::ranges::all_of(record.session_record().observations(), is_applied);
-}
-
-bool CityState::has_dependencies_applied(ShardId shard, const proto::Record& record) const {
+  if (!std::ranges::all_of(record.observations(), is_applied) ||
+      !std::ranges::all_of(record.session_record().observations(), is_applied)) {
+    return false;
+  }
   if (record.has_change_definition() && shard != ShardId{}) {
     const proto::WorldDefinition* original = find_definition();
     return original != nullptr &&

@@ -45,8 +45,6 @@ class CityState {
   // an Import, the imports of a Release, or the original of a copied definition or world field.
   // Applying only such records keeps a cut consistent.
   [[nodiscard]] bool has_dependencies_applied(ShardId shard, const proto::Record& record) const;
-  // A consistent cut also needs the records that `record` has only read.
-  [[nodiscard]] bool has_observations_applied(const proto::Record& record) const;
   // Returns the shards that have imported a group or message that `source` has yet to send.
   [[nodiscard]] std::vector<ShardId> list_shards_ahead_of(ShardId source) const;
 

@@ -99,7 +99,6 @@ class HistoryService::Implementation final : public FollowerProcess {
         host_(loop_.add_host({.credentials = options_.credentials})),
         follower_(host_, options_.replica_addresses, load_state(indexer_, state_), indexer_,
                   StreamStart::first_entry) {
-    follower_.ignore_observations();
     indexer_.enable_sequence_jumps();
     for (const WebhookOptions& webhook : options_.configuration.webhooks) {
       const std::uint64_t sequence = indexer_.get_writer().register_webhook(webhook.name);
