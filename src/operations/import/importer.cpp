@@ -54,7 +54,7 @@ void fill_row(const RowSet& set, const ImportPlan& plan, std::size_t index,
   data.set_controller_state(state.SerializeAsString());
 }
 
-// See ServerState.row_keys. A repeated import asks for the last item key, which covers all items.
+// See ServerState.row_keys. Without an item's key, a repeated import reports the row as changed.
 void add_row_keys(proto::CreateRows::Row& row) {
   constexpr int max_item_key_count = 64;
   proto::ServerState state;
