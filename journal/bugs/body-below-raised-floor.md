@@ -11,3 +11,7 @@
 - **Rejected.** Lifting a body onto whatever surface is above it. Nothing saved distinguishes it from a body under a
   bridge, or from one that has flown under a locked room.
 - **Tests.** `LevelMovementTest.RaisedFloorLiftsTheBodiesBelowIt` and `HealthTest.SpawnPointBelowTheFloorRespawnsOnIt`.
+- **A bug of the fix.** An independent model tester found that a player who walked through a new tunnel into a district
+  that still copied the level was lifted to the street. An online player who arrives below the floor now stands still
+  until the next definition, or for 64 s. That is also the wait of one who comes from the older level.
+  `LevelMovementTest.PlayerWhoArrivesBelowTheFloorWaitsForTheNextLevel` shows it.

@@ -18,6 +18,9 @@ namespace nimbara::simulation {
 namespace {
 
 constexpr std::size_t prefetch_distance = 32;
+// A player may come from a district that has a deeper level already. This is as long as a shard
+// needs to copy the largest levels.
+constexpr std::uint64_t lift_delay_s = 64;
 
 // A report only chooses the direction of each step, so no rate of reports gains speed. One from
 // before a teleport is too far away, and stops the character.
@@ -66,6 +69,11 @@ void MovementSystem::adopt_root(const Object& root, Slot covered_slot, bool is_a
   get_state(root) = {.is_advanced = is_advanced, .covered_slot = covered_slot};
   for (IndexSet* indexes : {&npcs_, &late_npcs_}) indexes->erase_index(store_.get_index(root));
   require_terrain(root);
+  if (game::get_kind(root) == proto::KIND_PLAYER_CHARACTER && !game::is_logged_out(root) &&
+      get_floor_depth(root) > 0) {
+    earliest_lift_slots_[root.id] =
+        Slot{to_number(context_.get_current_slot()) + lift_delay_s * context_.definition.tick_hz()};
+  }
   refresh_root(root);
 }
 
@@ -103,6 +111,7 @@ void MovementSystem::release_root(ObjectId id) {
   writer_.get_pose_history().release_root(id);
   suspended_ids_.erase(id);
   awaited_terrain_versions_.erase(id);
+  earliest_lift_slots_.erase(id);
 }
 
 std::map<Slot, std::vector<ObjectId>> MovementSystem::take_resumed_roots() {
@@ -182,7 +191,9 @@ void MovementSystem::start_pass(proto::BatchType type, Slot slot) {
   // The types' limits take effect later than the terrain, with the scripts.
   const std::uint64_t version =
       context_.terrain_version + context_.scripts.get_definition_version();
-  if (std::exchange(definition_version_, version) == version) return;
+  const std::uint64_t former_version = std::exchange(definition_version_, version);
+  if (former_version == version) return;
+  if (former_version != 0) earliest_lift_slots_.clear();
   std::erase_if(awaited_terrain_versions_,
                 [&](const auto& entry) { return entry.second <= context_.terrain_version; });
   for (RootState& state : states_) state.discard_plan();
@@ -347,6 +358,8 @@ std::optional<MovementSystem::Motion> MovementSystem::steer_group(const game::St
   const Object& root = store_.get(steering.root);
   if (const std::int32_t depth = get_floor_depth(root); depth > 0) {
     driverless_ids_.push_back(root.id);  // For the row that stops it.
+    const auto arrival = earliest_lift_slots_.find(steering.driver);
+    if (arrival != earliest_lift_slots_.end() && slot_ < arrival->second) return Motion{};
     return Motion{.displacement = {0, 0, depth}};
   }
   return game::is_npc(game::get_kind(root)) ? steer_by_route(steering.root)

@@ -147,6 +147,8 @@ class MovementSystem {
   std::set<ObjectId> suspended_ids_;
   // The SessionContext::terrain_version that a root waits for.
   std::map<ObjectId, std::uint64_t> awaited_terrain_versions_;
+  // The players who have arrived below the floor, with the slot from which they may be lifted.
+  std::map<ObjectId, Slot> earliest_lift_slots_;
   std::vector<ObjectId> driverless_ids_;  // Roots that may need a row that stops them, or may fall.
 
   // Buffers for the group that step_group is moving.

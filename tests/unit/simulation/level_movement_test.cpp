@@ -318,6 +318,23 @@ TEST_F(LevelMovementTest, RaisedFloorLiftsTheBodiesBelowIt) {
   EXPECT_EQ(get_z_m(car), 0);
 }
 
+// The new owner of a player below its floor can't tell which of the two has the newer level.
+TEST_F(LevelMovementTest, PlayerWhoArrivesBelowTheFloorWaitsForTheNextLevel) {
+  start_on_level();
+  teleport_alice(470, -30);
+  west_host_.background_delay = {1'000s, 1'000s};
+  replace_level(make_boxes({{make_pose(0, 0, -1), make_pose(1'000, 200, 0)}}));
+  cluster_.run_for(1s);
+  install_map({{east_partition, get_session("east")}}, get_session("west"));
+  const auto stand_for = [&](Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 1s) move_for(900ms, {});
+  };
+  stand_for(60s);
+  EXPECT_EQ(get_z_m(alice_), -30);
+  stand_for(10s);
+  EXPECT_NEAR(get_z_m(alice_), -1, 0.01);
+}
+
 TEST_F(LevelMovementTest, TypeSetsSpeedAndFlightWithoutALevel) {
   start_with_content(
       "types { name: 'character' kind: KIND_PLAYER_CHARACTER can_fly: true max_speed_mm_per_s: "
