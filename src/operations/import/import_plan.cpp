@@ -21,12 +21,13 @@ class Planner {
   ImportPlan make_plan() && {
     // The keys are read before the rows. A row that another import creates in between then counts
     // as created, and not as a conflict with its own key.
-    const AccountMap accounts = fetch_accounts();
+    AccountMap accounts = fetch_accounts();
     const proto::RowReply keys =
         fetch_states(set_.unique_keys,
                      [](const RowName& key, auto& request) { request.add_unique_keys(key.name); });
     fetch_rows();
     check_item_rows();
+    fetch_further_characters(accounts);
     fetch_references();
     for (int index = 0; index < keys.key_owners_size(); ++index) {
       const RowName& key = set_.unique_keys[index];
@@ -43,7 +44,7 @@ class Planner {
  private:
   struct Account {
     std::vector<std::size_t> row_indexes;
-    std::vector<ObjectId> existing_characters;  // By number.
+    std::map<std::uint32_t, ObjectId> existing_characters;  // By number.
   };
   using AccountMap = std::map<std::string_view, Account>;
 
@@ -71,20 +72,34 @@ class Planner {
     AccountMap accounts;
     for (const RowName& account : set_.accounts)
       accounts[account.name].row_indexes.push_back(account.row_index);
-    std::vector<AccountMap::value_type*> incomplete;
-    for (auto& entry : accounts) incomplete.push_back(&entry);
-    for (std::uint32_t number = 1; !incomplete.empty(); ++number) {
-      const proto::RowReply reply = fetch_states(incomplete, [&](const auto* entry, auto& request) {
-        request.add_unique_keys(make_account_key(entry->first, number));
-      });
-      for (int index = 0; auto* entry : std::exchange(incomplete, {})) {
-        const ObjectId character{reply.key_owners(index++)};
-        if (character == ObjectId{}) continue;
-        entry->second.existing_characters.push_back(character);
-        incomplete.push_back(entry);
+    std::vector<AccountMap::value_type*> entries;
+    for (auto& entry : accounts) entries.push_back(&entry);
+    fetch_characters(entries, 1);
+    return accounts;
+  }
+
+  // A repair or an erasure may have left any number free.
+  void fetch_further_characters(AccountMap& accounts) {
+    std::vector<AccountMap::value_type*> entries;
+    for (auto& entry : accounts) {
+      if (!entry.second.existing_characters.empty() &&
+          std::ranges::any_of(entry.second.row_indexes,
+                              [&](auto index) { return is_new(index); })) {
+        entries.push_back(&entry);
       }
     }
-    return accounts;
+    for (std::uint32_t number = 2; number <= max_character_number; ++number)
+      fetch_characters(entries, number);
+  }
+
+  void fetch_characters(const std::vector<AccountMap::value_type*>& entries, std::uint32_t number) {
+    const proto::RowReply reply = fetch_states(entries, [&](const auto* entry, auto& request) {
+      request.add_unique_keys(make_account_key(entry->first, number));
+    });
+    for (int index = 0; auto* entry : entries) {
+      const ObjectId character{reply.key_owners(index++)};
+      if (character != ObjectId{}) entry->second.existing_characters[number] = character;
+    }
   }
 
   void fetch_rows() {
@@ -177,10 +192,10 @@ class Planner {
   }
 
   void number_characters(std::string_view name, const Account& account) {
-    std::vector<ObjectId> characters = account.existing_characters;
+    std::map<std::uint32_t, ObjectId> characters = account.existing_characters;
     const bool is_foreign =
         !characters.empty() && std::ranges::none_of(account.row_indexes, [&](std::size_t index) {
-          return plan_.row_ids[index] == characters.front();
+          return plan_.row_ids[index] == characters.begin()->second;
         });
     std::optional<std::size_t> previous_index;
     for (const std::size_t index : account.row_indexes) {
@@ -190,15 +205,17 @@ class Planner {
             index,
             fmt::format("account: \"{}\" has the character {} already; --extend-accounts adds "
                         "this one to it",
-                        name, to_number(characters.front())));
+                        name, to_number(characters.begin()->second)));
       }
       if (characters.size() == max_character_number)
         return report_row(index, fmt::format("account: \"{}\" exceeds {} characters", name,
                                              max_character_number));
-      plan_.characters[index] = {make_account_key(name, characters.size() + 1),
-                                 characters.empty() ? ObjectId{} : characters.front(),
+      std::uint32_t number = 1;
+      while (characters.contains(number)) ++number;
+      plan_.characters[index] = {make_account_key(name, number),
+                                 characters.empty() ? ObjectId{} : characters.begin()->second,
                                  std::exchange(previous_index, index)};
-      characters.push_back(plan_.row_ids[index]);
+      characters[number] = plan_.row_ids[index];
     }
   }
 

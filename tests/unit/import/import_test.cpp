@@ -214,6 +214,20 @@ TEST_F(ImportTest, RefusesConflictsWithCityBeforeAnyChange) {
   EXPECT_NE(get_character("bob", 2).id, ObjectId{});
 }
 
+TEST_F(ImportTest, SkipsTheCharacterNumbersAfterAFreeOne) {
+  for (const std::uint32_t number : {1, 3}) {
+    proto::Record registration;
+    registration.mutable_claim_key()->set_key(make_account_key("ada", number));
+    authority_->apply(get_successor(authority_->get_metadata().index), registration);
+  }
+
+  import_files({{"a.csv", "type,id,account,balance\ncharacter,1,ada,2\ncharacter,2,ada,4\n"}},
+               {.extends_accounts = true});
+
+  for (const std::uint32_t number : {2, 4})
+    EXPECT_EQ(get_character("ada", number).data->balance(), number);
+}
+
 TEST_F(ImportTest, IdentifiesAnItemRowByItsId) {
   const auto make_files = [](const std::string& rows) {
     return Files{
