@@ -15,3 +15,6 @@
   that still copied the level was lifted to the street. An online player who arrives below the floor now stands still
   until the next definition, or for 64 s. That is also the wait of one who comes from the older level.
   `LevelMovementTest.PlayerWhoArrivesBelowTheFloorWaitsForTheNextLevel` shows it.
+- **The same kind.** That tester also found that a portal whose destination was below a raised floor refused every
+  `enter`. It shares `teleport_above_floor` with `respawn`, and `DoorsTest.PortalWithADestinationBelowTheFloorLeadsOntoIt`
+  shows it.

@@ -59,7 +59,7 @@ void enter_portal(Transaction& transaction, const Object& portal) {
   if (has_displaced_player) {
     for (const ObjectId id : member_ids) reposition_root(transaction, id, actor.pose);
   }
-  teleport(transaction, actor, from_proto(state.destination()));
+  teleport_above_floor(transaction, actor, from_proto(state.destination()));
 }
 
 }  // namespace nimbara::game

@@ -6,7 +6,6 @@
 #include "game/actions/privileged_actions.h"
 #include "game/items/stacks.h"
 #include "game/space/motion.h"
-#include "game/space/terrain.h"
 #include "game/transaction/events.h"
 #include "game/transaction/objects.h"
 #include "game/transaction/rate_limit.h"
@@ -104,10 +103,8 @@ void respawn_character(Transaction& transaction) {
   const auto& spawn_points = transaction.get_definition().spawn_points();
   if (spawn_points.empty()) return;
   const auto index = get_object_counter(actor.id) % static_cast<std::uint32_t>(spawn_points.size());
-  Pose spawn_point = from_proto(spawn_points[static_cast<int>(index)]);
-  spawn_point.position.z = std::max(
-      spawn_point.position.z, get_floor_height(transaction.get_definition(), spawn_point.instance));
-  teleport(transaction, transaction.get_actor(), spawn_point);
+  teleport_above_floor(transaction, transaction.get_actor(),
+                       from_proto(spawn_points[static_cast<int>(index)]));
 }
 
 }  // namespace nimbara::game

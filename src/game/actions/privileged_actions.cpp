@@ -134,6 +134,12 @@ void teleport(Transaction& transaction, const Object& target, const Pose& destin
   }
 }
 
+void teleport_above_floor(Transaction& transaction, const Object& target, Pose destination) {
+  destination.position.z = std::max(
+      destination.position.z, get_floor_height(transaction.get_definition(), destination.instance));
+  teleport(transaction, target, destination);
+}
+
 void set_route(Transaction& transaction, const Object& npc, const proto::Route& route) {
   proto::ServerState state = get_server_state(*npc.data);
   *state.mutable_route() = validate_route(transaction, get_kind(npc), npc.pose.instance, route);

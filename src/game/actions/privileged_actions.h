@@ -12,6 +12,8 @@ void require_instance(const Transaction& transaction, InstanceId instance, Objec
 void require_valid_amount(std::int64_t amount);
 
 void teleport(Transaction& transaction, const Object& target, const Pose& destination);
+// For the destination of a spawn point or a portal, above which an edit may have raised the floor.
+void teleport_above_floor(Transaction& transaction, const Object& target, Pose destination);
 void set_route(Transaction& transaction, const Object& npc, const proto::Route& route);
 // `holder` receives an item, and is ignored for other kinds. Returns the new id.
 ObjectId create_object(Transaction& transaction, const Object& holder,

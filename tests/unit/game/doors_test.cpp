@@ -51,5 +51,12 @@ TEST_F(DoorsTest, PortalMovesTheWholeGroupOfItsDriver) {
   }
 }
 
+TEST_F(DoorsTest, PortalWithADestinationBelowTheFloorLeadsOntoIt) {
+  definition_.add_levels()->set_floor_height(to_quanta(-2));
+  merge_public_state(door, "destination { position { x: 40960 y: 40960 z: -12288 } }");
+  EXPECT_EQ(run_as(alice, door, "enter {}"), proto::RESULT_OK);
+  EXPECT_EQ(store_.get(alice).pose.position.z, to_quanta(-2));
+}
+
 }  // namespace
 }  // namespace nimbara::game
