@@ -82,3 +82,16 @@ are invalid, because the generator lagged by over 2 ms.
 
 Only the ranges of the login p99 are disjoint. Runs of dc81099a are invalid, so a comparison with 0.4.0 under TLS
 needs 25088efa's change to the generator as well.
+
+## A flood on one CPU
+
+A gateway with 40 moving players was pinned to one CPU, on a busy machine. Two programs kept 300 handshakes with P-384 in
+flight, which raised its use of that CPU from 6% to between 80 and 98%. Three alternating runs of 8 s:
+
+| | Median wait for an action's result, ms | p99, ms |
+|---|---|---|
+| Without the flood | 29, 29, 29 | 67, 42, 43 |
+| With it | 30, 29, 29 | 64, 44, 56 |
+
+So a flood alone slows no player. A loop that itself needs over three quarters of its CPU was not tried, and still loses
+up to a quarter. A lower priority for the handshakes would keep such a gateway from admitting players.
