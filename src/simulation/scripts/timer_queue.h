@@ -7,6 +7,7 @@
 // clock, whichever is first. A wall clock that is set back therefore delays none.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <set>
 
@@ -35,6 +36,12 @@ class TimerQueue {
   // remaining steps. The partition's covered slot has decreased by `slot_regression`, which may be
   // 0.
   void follow_clock(Duration world_time, Duration slot_regression);
+  // Call it before find_due_timer. After a regression since `advance`, a repeating timer's next due
+  // time would otherwise count as past.
+  void follow_wall_clock(WallTime wall_time) {
+    wall_clock_.time_us =
+        std::min(wall_clock_.time_us, to_microseconds(wall_time.time_since_epoch()));
+  }
   // Makes the timers up to these times due, and returns their roots.
   [[nodiscard]] std::vector<ObjectId> advance(Duration world_time, WallTime wall_time, Instant now);
 

@@ -43,6 +43,7 @@ Progress TimerSource::run_next_handler(const RootScriptState& state) {
   index_timers(state.id, saved);
   if (!state.is_up_to_date) return Progress::idle;
   if (jobs_.is_in_maintenance(state.id)) return Progress::idle;
+  timers_.follow_wall_clock(context_.environment.get_wall_time());
   std::vector<script::Timer> waiting_timers;
   const std::optional<TimerQueue::DueTimer> due =
       timers_.find_due_timer(state.id, saved, context_.scripts.get_definition_version(),

@@ -91,5 +91,25 @@ TEST_F(WaitingHandlerTest, RequestsForObjectsHaveABoundedRate) {
   EXPECT_EQ(collect_event_names().size(), timer_count);
 }
 
+TEST_F(WaitingHandlerTest, WallTimerFiresOnceIfTheClockIsSetBackWithinAStep) {
+  start_with_script(R"(
+    nimbara.define_action('start', function(actor)
+      nimbara.set_timer(actor, 'pay', 0, {interval = 1, clock = 'wall'})
+    end)
+    nimbara.on_timer('pay', function(actor)
+      if actor.fields.count == 0 then nimbara.find_by_key('bank') end
+      actor.fields.count = actor.fields.count + 1
+      if actor.fields.count == 3 then nimbara.cancel_timer(actor, 'pay') end
+      nimbara.emit_event('paid')
+    end))");
+  ASSERT_EQ(run_action(alice_, make_script_action("start")), proto::RESULT_OK);
+  cluster_.run_for(110ms);
+  ASSERT_EQ(get_requests().size(), 1U);
+  west_host_.step_wall_clock(-2min);
+  answer_requests();
+  cluster_.run_for(100ms);
+  EXPECT_THAT(collect_event_names(), ElementsAre("paid"));
+}
+
 }  // namespace
 }  // namespace nimbara::simulation
