@@ -7,6 +7,9 @@
 namespace nimbara::game {
 namespace {
 
+// Leaves room for one more object, and for the handlers of the logout.
+constexpr std::size_t max_rewritten_byte_count = max_transaction_byte_count / 4;
+
 // Includes the fields and the types that an edit has removed, because their values stay saved.
 std::set<std::string> list_personal_fields(const Content& content,
                                            const std::set<ObjectId>& characters,
@@ -94,7 +97,7 @@ std::optional<proto::ObjectData> remove_personal_data(const Content& content,
   return data;
 }
 
-void erase_personal_data(Transaction& transaction, const proto::StaffCommand::Erase& command) {
+bool erase_personal_data(Transaction& transaction, const proto::StaffCommand::Erase& command) {
   std::set<ObjectId> characters;
   for (const std::uint64_t id : command.characters()) characters.insert(ObjectId{id});
   const Object root = transaction.get_actor();
@@ -105,11 +108,14 @@ void erase_personal_data(Transaction& transaction, const proto::StaffCommand::Er
     end_session(transaction);
   }
   std::vector<ObjectId> ids = transaction.get_store().collect_contents(root.id);
-  ids.push_back(root.id);
+  ids.insert(ids.begin(), root.id);
+  std::size_t byte_count = 0;
   for (const ObjectId id : ids) {
     const Object object = transaction.get_object(id);
     const auto data = remove_personal_data(transaction.get_content(), characters, object, root.id);
     if (!data) continue;
+    if (byte_count >= max_rewritten_byte_count) return false;
+    byte_count += data->ByteSizeLong();
     proto::Operation::Update update;
     update.set_public_state(data->public_state());
     update.set_controller_state(data->controller_state());
@@ -117,6 +123,7 @@ void erase_personal_data(Transaction& transaction, const proto::StaffCommand::Er
     transaction.rearrange_state(id, std::move(update));
     if (data->unique_key() != object.data->unique_key()) transaction.release_key(id);
   }
+  return true;
 }
 
 }  // namespace nimbara::game

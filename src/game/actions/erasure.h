@@ -13,6 +13,8 @@ namespace nimbara::game {
     ObjectId root);
 
 // Applies remove_personal_data to the actor and its contents, and logs out an erased character.
-void erase_personal_data(Transaction& transaction, const proto::StaffCommand::Erase& command);
+// Returns false if further contents need another transaction.
+[[nodiscard]] bool erase_personal_data(Transaction& transaction,
+                                       const proto::StaffCommand::Erase& command);
 
 }  // namespace nimbara::game

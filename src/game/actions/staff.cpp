@@ -234,8 +234,11 @@ void execute_command(Transaction& transaction, const Staff& staff) {
   const Command& command = staff.command();
   // A release up to 0.5.0 has sent it to the character.
   if (is_user_command(command)) return send_command(transaction, staff);
-  command.has_erase() ? erase_personal_data(transaction, command.erase())
-                      : apply_to_character(transaction, command);
+  if (!command.has_erase()) {
+    apply_to_character(transaction, command);
+  } else if (!erase_personal_data(transaction, command.erase())) {
+    return send_command(transaction, staff);
+  }
   emit_outcome(transaction, staff, proto::RESULT_OK);
 }
 
