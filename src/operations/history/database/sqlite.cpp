@@ -17,6 +17,32 @@ void check_result(sqlite3* database, int result) {
       result);
 }
 
+void copy_pages(sqlite3* source, sqlite3* destination,
+                const std::function<void()>& report_progress) {
+  constexpr int step_page_count = 256;
+  std::unique_ptr<sqlite3_backup, int (*)(sqlite3_backup*)> backup(
+      sqlite3_backup_init(destination, "main", source, "main"), sqlite3_backup_finish);
+  if (!backup) check_result(destination, SQLITE_ERROR);
+  int result = SQLITE_OK;
+  while (result == SQLITE_OK) {
+    result = sqlite3_backup_step(backup.get(), report_progress ? step_page_count : -1);
+    if (report_progress) report_progress();
+  }
+  check_result(destination, sqlite3_backup_finish(backup.release()));
+  if (result != SQLITE_DONE) check_result(destination, result);
+}
+
+// Returns false if a reader outlasts a short query. The database's only writer waits meanwhile.
+bool truncate_write_ahead_log(sqlite3* database) {
+  constexpr int reader_timeout_ms = 250;
+  sqlite3_busy_timeout(database, reader_timeout_ms);
+  const int result =
+      sqlite3_wal_checkpoint_v2(database, "main", SQLITE_CHECKPOINT_TRUNCATE, nullptr, nullptr);
+  sqlite3_busy_timeout(database, busy_timeout_ms);
+  if (result != SQLITE_BUSY) check_result(database, result);
+  return result == SQLITE_OK;
+}
+
 }  // namespace
 
 bool DatabaseError::is_resource_error() const {
@@ -136,27 +162,32 @@ std::int64_t Database::query_integer(std::string_view statement) {
 std::int64_t Database::get_last_row_id() const { return sqlite3_last_insert_rowid(handle_.get()); }
 
 // Even with secure_delete, a page may keep copies of the cells that a rebalancing has moved.
+// A plain VACUUM would write its copy to the system's temporary directory.
 bool Database::discard_deleted_bytes() {
-  execute("VACUUM");
-  return query_integer("PRAGMA wal_checkpoint(TRUNCATE)") == 0;
+  // While a reader uses the log, each rewrite would add the whole database to it.
+  if (!truncate_write_ahead_log(handle_.get())) return false;
+  const std::string copy_file = std::string(sqlite3_db_filename(handle_.get(), "main")) + "-copy";
+  const auto remove_copy = [&] {
+    std::filesystem::remove(copy_file);
+    std::filesystem::remove(copy_file + "-journal");
+  };
+  remove_copy();  // A crash may have left one.
+  try {
+    prepare("VACUUM INTO ?").run(copy_file);
+    copy_pages(Database(copy_file, Access::read).handle_.get(), handle_.get(), {});
+  } catch (const DatabaseError&) {
+    remove_copy();
+    throw;
+  }
+  remove_copy();
+  return truncate_write_ahead_log(handle_.get());
 }
 
 void Database::copy_to(const std::filesystem::path& file,
                        const std::function<void()>& report_progress) {
-  constexpr int step_page_count = 256;
   Database copy(file, Access::create);
   copy.execute("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF");
-  sqlite3* destination = copy.handle_.get();
-  std::unique_ptr<sqlite3_backup, int (*)(sqlite3_backup*)> backup(
-      sqlite3_backup_init(destination, "main", handle_.get(), "main"), sqlite3_backup_finish);
-  if (!backup) check_result(destination, SQLITE_ERROR);
-  int result = SQLITE_OK;
-  while (result == SQLITE_OK) {
-    result = sqlite3_backup_step(backup.get(), report_progress ? step_page_count : -1);
-    if (report_progress) report_progress();
-  }
-  check_result(destination, sqlite3_backup_finish(backup.release()));
-  if (result != SQLITE_DONE) check_result(destination, result);
+  copy_pages(handle_.get(), copy.handle_.get(), report_progress);
 }
 
 void Database::check_pages() {
