@@ -49,9 +49,20 @@ std::int64_t submit_action(Backend& backend, const ApiRequest& request,
   return backend.sender.submit_operation(operation, request.deadline);
 }
 
+// An erasure has removed some or all of the saved arguments, so only the others can differ.
+bool has_same_arguments(const Operation& saved, const std::string& arguments) {
+  if (saved.arguments == arguments) return true;
+  json remaining = json::parse(saved.arguments);
+  if (remaining.erase("is_erased") == 0) return false;
+  json completed = json::parse(arguments);
+  completed.update(remaining);
+  return completed == json::parse(arguments);
+}
+
 HttpResponse await_result(Backend& backend, const ApiRequest& request, std::int64_t id) {
   const Operation saved = backend.operations.wait_for_result(id, Instant());
-  if (saved.command != request.command || saved.arguments != request.make_operation().arguments) {
+  if (saved.command != request.command ||
+      !has_same_arguments(saved, request.make_operation().arguments)) {
     throw ApiError(ErrorStatus::reused_key,
                    fmt::format("operation {} has this Idempotency-Key, with other arguments", id));
   }

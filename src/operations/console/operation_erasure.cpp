@@ -7,10 +7,11 @@
 namespace nimbara::console {
 namespace {
 
-// Recognizes the operations that concern erased characters, without the names of their accounts.
-class OperationMatcher {
+// Recognizes erased characters in operations, without the names of their accounts. An operation on
+// another user keeps all that is not about them.
+class OperationRedactor {
  public:
-  OperationMatcher(const std::set<ObjectId>& characters, const history::ErasureList& list)
+  OperationRedactor(const std::set<ObjectId>& characters, const history::ErasureList& list)
       : characters_(characters) {
     for (const auto& [character, time_us] : list) {
       if (!characters.contains(character.id)) continue;
@@ -19,26 +20,50 @@ class OperationMatcher {
     }
   }
 
-  [[nodiscard]] bool has_erased_party(const proto::Action& action) const {
-    return characters_.contains(ObjectId{action.target()}) ||
-           characters_.contains(ObjectId{action.staff().restore().recipient()});
-  }
+  // Returns whether `operation` had personal data.
+  [[nodiscard]] bool redact_operation(Operation& operation) const {
+    proto::Action& action = operation.action;
+    if (action.staff().has_erase()) return false;
+    nlohmann::json arguments = nlohmann::json::parse(operation.arguments);
+    std::set<std::string> names;  // Of the arguments with an erased account.
+    for (const char* name : {"account", "from", "object", "target", "to"}) {
+      if (arguments.contains(name) && is_erased_account(arguments[name], operation.time_us))
+        names.insert(name);
+    }
+    // A return's subject is its recipient, and its target is the holder.
+    const bool is_target_erased = characters_.contains(ObjectId{action.target()});
+    const ObjectId subject{action.staff().has_restore() ? action.staff().restore().recipient()
+                                                        : action.target()};
+    const bool is_subject_erased =
+        characters_.contains(subject) || names.contains("account") ||
+        (subject == ObjectId{} && (names.contains("object") || names.contains("target")));
+    if (!is_subject_erased && !is_target_erased && names.empty()) return false;
 
-  // After the erasure, the name belongs to a new user.
-  [[nodiscard]] bool names_erased_account(const nlohmann::json& arguments,
-                                          std::int64_t time_us) const {
-    return std::ranges::any_of(
-        std::array{"account", "from", "object", "target", "to"}, [&](const char* name) {
-          if (!arguments.contains(name) || !arguments[name].is_string()) return false;
-          const auto& text = arguments[name].get_ref<const std::string&>();
-          const std::string_view account =
-              parse_account_key(text).value_or(AccountKey{text}).account;
-          const auto entry = times_us_.find(history::compute_account_checksum(account));
-          return entry != times_us_.end() && time_us / 1'000 <= entry->second / 1'000;
-        });
+    if (is_subject_erased) arguments = nlohmann::json::object();
+    for (const std::string& name : names) arguments.erase(name);
+    if (is_subject_erased || is_target_erased) {
+      arguments.erase("reason");
+      if (action.has_staff()) action.mutable_staff()->set_reason("erased");
+      if (action.has_staff()) action.mutable_staff()->clear_account();
+      if (action.has_script()) action.mutable_script()->clear_arguments();
+      if (operation.command == "invoke" || (is_target_erased && action.staff().has_restore()))
+        operation.detail.clear();
+    }
+    arguments["is_erased"] = true;
+    operation.arguments = arguments.dump();
+    return true;
   }
 
  private:
+  // After the erasure, the name belongs to a new user.
+  [[nodiscard]] bool is_erased_account(const nlohmann::json& argument, std::int64_t time_us) const {
+    if (!argument.is_string()) return false;
+    const auto& text = argument.get_ref<const std::string&>();
+    const std::string_view account = parse_account_key(text).value_or(AccountKey{text}).account;
+    const auto entry = times_us_.find(history::compute_account_checksum(account));
+    return entry != times_us_.end() && time_us / 1'000 <= entry->second / 1'000;
+  }
+
   const std::set<ObjectId>& characters_;
   std::map<std::uint32_t, std::int64_t> times_us_;  // By account checksum.
 };
@@ -47,29 +72,25 @@ class OperationMatcher {
 
 void OperationLog::erase_personal_data(const std::set<ObjectId>& characters,
                                        const history::ErasureList& list) {
-  const OperationMatcher matcher(characters, list);
+  const OperationRedactor redactor(characters, list);
   const std::lock_guard lock(mutex_);
-  std::map<std::int64_t, proto::Action> actions;  // By the ids of the matching operations.
-  for (history::Statement rows =
-           database_.prepare("SELECT id, time_us, arguments, action FROM operations");
+  std::vector<Operation> operations;
+  for (history::Statement rows = database_.prepare(
+           "SELECT id, time_us, command, arguments, action, detail FROM operations");
        rows.step();) {
-    proto::Action action;
-    action.ParseFromString(rows.get_bytes(3));
-    if (!action.staff().has_erase() &&
-        (matcher.has_erased_party(action) ||
-         matcher.names_erased_account(nlohmann::json::parse(rows.get_bytes(2)),
-                                      rows.get_integer(1)))) {
-      actions[rows.get_integer(0)] = std::move(action);
-    }
+    Operation operation{.id = rows.get_integer(0),
+                        .time_us = rows.get_integer(1),
+                        .command = rows.get_bytes(2),
+                        .arguments = rows.get_bytes(3),
+                        .detail = rows.get_bytes(5)};
+    operation.action.ParseFromString(rows.get_bytes(4));
+    if (redactor.redact_operation(operation)) operations.push_back(std::move(operation));
   }
-  history::Statement update =
-      database_.prepare(R"(UPDATE operations SET arguments = '{"is_erased":true}', action = ?, )"
-                        "detail = iif(command = 'invoke', NULL, detail) WHERE id = ?");
-  for (auto& [id, action] : actions) {
-    if (action.has_staff()) action.mutable_staff()->set_reason("erased");
-    if (action.has_staff()) action.mutable_staff()->clear_account();
-    if (action.has_script()) action.mutable_script()->clear_arguments();
-    update.run(history::Blob{action.SerializeAsString()}, id);
+  history::Statement update = database_.prepare(
+      "UPDATE operations SET arguments = ?, action = ?, detail = nullif(?, '') WHERE id = ?");
+  for (const Operation& operation : operations) {
+    update.run(operation.arguments, history::Blob{operation.action.SerializeAsString()},
+               operation.detail, operation.id);
   }
   if (!database_.discard_deleted_bytes())
     throw std::runtime_error("a reader of console.sqlite keeps its write-ahead log in use");
