@@ -220,7 +220,8 @@ bool run_erasure_list(const Input& input) {
 }
 
 std::vector<Input> make_erasure_list_seeds() {
-  return {{{0, ""}, {0, "2027-01-07T22:30:05Z 17 00c0ffee"}, {0, "5d 18 1\r"}}};
+  return {
+      {{0, ""}, {0, "2027-01-07T22:30:05Z 17 00c0ffee"}, {0, "5d 18 00000001 00060c6a2b3c4d5e\r"}}};
 }
 
 }  // namespace
