@@ -55,11 +55,16 @@ void print_losses(const backup::RestoreLosses& losses) {
   std::cout << std::flush;
 }
 
-// No backup knows the erasures that follow it.
-history::ErasureList read_erasures(const RestoreArguments& arguments) {
-  const std::filesystem::path file = history::get_erasure_file(
-      std::filesystem::is_directory(arguments.source) ? arguments.source
-                                                      : arguments.source.parent_path());
+std::filesystem::path get_adjacent_erasure_file(const std::filesystem::path& source) {
+  return history::get_erasure_file(std::filesystem::is_directory(source) ? source
+                                                                         : source.parent_path());
+}
+
+// No backup knows the erasures that follow it. `option_list` has the lines of --erasures, which
+// may be a pipe that can be read only once.
+history::ErasureList read_erasures(const RestoreArguments& arguments,
+                                   history::ErasureList& option_list) {
+  const std::filesystem::path file = get_adjacent_erasure_file(arguments.source);
   if (!arguments.is_from_replicas && !std::filesystem::exists(file) &&
       arguments.erasure_file.empty() && !arguments.omits_erasures) {
     throw std::runtime_error(
@@ -70,7 +75,9 @@ history::ErasureList read_erasures(const RestoreArguments& arguments) {
                     file.string()));
   }
   history::ErasureList list = history::read_erasure_list(file);
-  list.merge(history::read_erasure_list(arguments.erasure_file));
+  if (std::filesystem::is_regular_file(arguments.erasure_file))
+    option_list = history::read_erasure_list(arguments.erasure_file);
+  list.insert(option_list.begin(), option_list.end());
   return list;
 }
 
@@ -111,6 +118,7 @@ void run_verify_backup(const VerifyBackupArguments& arguments) {
     throw std::runtime_error("the backup is incomplete. It can restore:\n" +
                              verification.description);
   }
+  std::ignore = history::read_erasure_list(get_adjacent_erasure_file(arguments.source));
   std::cout << fmt::format("The checksums are correct. The backup can restore:\n{}\n",
                            verification.description);
 }
@@ -120,6 +128,7 @@ void run_restore(const RestoreArguments& arguments) {
   const auto check_interruption = [&] {
     if (signals.wait_for_signal(0s)) throw backup::Interruption();
   };
+  history::ErasureList option_list = history::read_erasure_list(arguments.erasure_file);
   const auto restore =
       arguments.is_from_replicas ? backup::restore_from_replicas : backup::restore_cluster;
   const backup::RestoreResult result =
@@ -130,7 +139,7 @@ void run_restore(const RestoreArguments& arguments) {
                  return make_deployment(deployment);
                },
                arguments.lifts_later_bans, arguments.shard_count, check_interruption, print_losses,
-               [&] { return read_erasures(arguments); }});
+               [&] { return read_erasures(arguments, option_list); }});
   std::cout << fmt::format("Restored the city as of {}\n", history::format_time(result.time_us));
   for (std::size_t shard = 0; shard < result.indexes.size(); ++shard) {
     std::cout << fmt::format("  shard {}: log index {}{}\n", shard,

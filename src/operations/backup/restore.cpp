@@ -217,6 +217,14 @@ void purge_databases(const storage::Path& root, const std::set<ObjectId>& charac
       .erase_personal_data(characters, history::read_erasure_list(history::get_erasure_file(root)));
 }
 
+// The list beside a backup may also have the erasures of other cities.
+history::ErasureList read_city_erasures(const RestoreOptions& options,
+                                        const history::CityState& state) {
+  return history::select_city_erasures(
+      options.read_erasures(),
+      history::get_city_start(state.get_shards().front().authority.get_metadata().leader_starts));
+}
+
 // The restriction of an account that was erased earlier concerns a new user of that name.
 void drop_erased_accounts(const history::ErasureList& erasures, std::int64_t backup_end_us,
                           AccessRestrictions& restrictions) {
@@ -239,7 +247,7 @@ void write_replicas(storage::FileSystem& file_system, const RestoreOptions& opti
     result.districts = change_shard_count(*options.shard_count, state, indexer);
   const storage::Path history_directory = history::get_history_directory(directory.get_root());
   const ShardAddresses addresses = deployment.list_shard_addresses();
-  const history::ErasureList erasures = options.read_erasures();
+  const history::ErasureList erasures = read_city_erasures(options, state);
   history::extend_erasure_list(history::get_erasure_file(directory.get_root()), erasures);
   indexer.get_writer().apply_erasures(erasures);
   // Purged characters count too, because the copy of the console's database may be older.
@@ -294,7 +302,7 @@ RestoreResult write_cluster_data(storage::FileSystem& file_system,
     result.later_restrictions =
         find_later_restrictions(ConsoleImporter(file_system, console_directory), chains, manifest,
                                 state, result.latest_time_us);
-    drop_erased_accounts(options.read_erasures(),
+    drop_erased_accounts(read_city_erasures(options, state),
                          chains.back().files.back().get_manifest().end_time_us(),
                          result.later_restrictions);
   }

@@ -36,5 +36,44 @@ TEST(ErasureListTest, RefusesTwoEntriesOnOneLine) {
                   testing::HasSubstr("erasures.txt:2: expected one TIME ID CHECKSUM")));
 }
 
+TEST(ErasureListTest, RefusesATruncatedChecksumOrCity) {
+  const std::string line = second_line + " 00060c6a2b3c4d5e";
+  EXPECT_TRUE(read_text(line).contains({ObjectId{18}, 0x134e433e, 0x60c6a2b3c4d5e}));
+  for (std::size_t size = 1; size < line.size(); ++size) {
+    if (size == second_line.size() || size == second_line.size() + 1) continue;
+    EXPECT_THROW(std::ignore = read_text(line.substr(0, size)), std::runtime_error) << size;
+  }
+}
+
+TEST(ErasureListTest, WritesAPrivateFileWithTheCity) {
+  namespace fs = std::filesystem;
+  const TemporaryDirectory directory;
+  const fs::path file = get_erasure_file(directory.get_path());
+  const ErasureList list{{{ObjectId{17}, 1, 0}, 1'000}, {{ObjectId{17}, 1, 500}, 2'000}};
+  for (int count = 0; count < 2; ++count) {
+    extend_erasure_list(file, list);
+    EXPECT_EQ(fs::status(file).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+    EXPECT_EQ(read_erasure_list(file), list);
+    fs::permissions(file, fs::perms::others_read, fs::perm_options::add);
+  }
+}
+
+TEST(ErasureListTest, SelectsTheErasuresOfOneCity) {
+  const ErasureList list{{{ObjectId{1}, 0, 100}, 900},
+                         {{ObjectId{2}, 0, 200}, 900},
+                         {{ObjectId{3}, 0, 300}, 900},
+                         {{ObjectId{4}, 0, 0}, 150},
+                         {{ObjectId{5}, 0, 0}, 250}};
+  const auto select_ids = [&](CityStart city) {
+    std::vector<std::uint64_t> ids;
+    for (const auto& [character, time_us] : select_city_erasures(list, city))
+      ids.push_back(to_number(character.id));
+    return ids;
+  };
+  EXPECT_THAT(select_ids({200, /*is_exact=*/true}), testing::ElementsAre(2, 5));
+  EXPECT_THAT(select_ids({200, /*is_exact=*/false}), testing::ElementsAre(1, 2, 4, 5));
+  EXPECT_THAT(select_ids({}), testing::ElementsAre(1, 2, 3, 4, 5));
+}
+
 }  // namespace
 }  // namespace nimbara::history

@@ -1,34 +1,64 @@
 #include "operations/history/service/erasure_list.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
+#include <charconv>
 #include <sstream>
 
+#include "authority/state/authority_state.h"
+#include "net/files.h"
 #include "operations/history/database/time_text.h"
-#include "protocol/codec/accounts.h"
 #include "storage/encoding.h"
-#include "storage/files.h"
 #include "storage/posix_file_system.h"
 
 namespace nimbara::history {
+namespace {
+
+constexpr mode_t list_file_mode = 0600;
+
+// The fixed width reveals a truncated line.
+template <typename Integer>
+Integer parse_hexadecimal(const char* name, const std::string& text) {
+  constexpr std::size_t digit_count = 2 * sizeof(Integer);
+  Integer value = 0;
+  const char* end = text.data() + text.size();
+  if (text.size() != digit_count || std::from_chars(text.data(), end, value, 16).ptr != end) {
+    throw std::invalid_argument(fmt::format(
+        "{} must have {} hexadecimal digits; the list is truncated or damaged", name, digit_count));
+  }
+  return value;
+}
+
+}  // namespace
+
+CityStart get_city_start(const std::map<LogIndex, std::int64_t>& leader_starts) {
+  if (leader_starts.empty()) return {};
+  return {leader_starts.begin()->second, leader_starts.size() < max_leader_start_count};
+}
+
+ErasureList select_city_erasures(ErasureList list, CityStart city) {
+  if (city.time_us == 0) return list;
+  std::erase_if(list, [&](const auto& erasure) {
+    const std::int64_t start_us = erasure.first.city_start_us;
+    if (!city.is_exact) return start_us > city.time_us;
+    return start_us != 0 ? start_us != city.time_us : erasure.second < city.time_us;
+  });
+  return list;
+}
 
 std::uint32_t compute_account_checksum(std::string_view account) {
   return storage::compute_checksum(account);
 }
 
-bool is_listed(const ErasureList& list, ObjectId character, std::string_view unique_key) {
-  const std::optional<AccountKey> key = parse_account_key(unique_key);
-  return key && list.contains({character, compute_account_checksum(key->account)});
-}
-
 ErasureList read_erasure_list(const std::filesystem::path& file) {
   ErasureList list;
   if (!std::filesystem::exists(file)) return list;
-  storage::PosixFileSystem file_system;
-  std::string text = storage::read_file(file_system, file);
+  std::string text = net::read_file(file);
   boost::replace_all(text, "\xEF\xBB\xBF",
                      "");  // Concatenated lists have several byte order marks.
   boost::replace_all(text, "\r\n", "\n");
@@ -39,12 +69,17 @@ ErasureList read_erasure_list(const std::filesystem::path& file) {
     std::istringstream words(line);
     std::string time;
     std::uint64_t id = 0;
-    std::uint32_t checksum = 0;
+    std::string checksum;
+    std::string city;
     if (!(words >> time)) continue;
     try {
-      if (std::string rest; !(words >> id >> std::hex >> checksum) || words >> rest)
-        throw std::invalid_argument("expected one TIME ID CHECKSUM on each line, in UTF-8");
-      list[{ObjectId{id}, checksum}] = parse_time(time, WallTime::clock::now());
+      if (std::string rest; !(words >> id >> checksum) || words >> city >> rest)
+        throw std::invalid_argument("expected one TIME ID CHECKSUM [CITY] on each line, in UTF-8");
+      const ErasedCharacter character{
+          ObjectId{id}, parse_hexadecimal<std::uint32_t>("CHECKSUM", checksum),
+          city.empty() ? 0
+                       : static_cast<std::int64_t>(parse_hexadecimal<std::uint64_t>("CITY", city))};
+      list[character] = parse_time(time, WallTime::clock::now());
     } catch (const std::invalid_argument& error) {
       throw std::runtime_error(fmt::format("{}:{}: {}", file.string(), number, error.what()));
     }
@@ -59,12 +94,19 @@ void extend_erasure_list(const std::filesystem::path& file, const ErasureList& a
     if (list.contains(character)) continue;
     text += fmt::format("\n{} {} {:08x}", format_time(time_us), to_number(character.id),
                         character.account_checksum);
+    if (character.city_start_us != 0)
+      text += fmt::format(" {:016x}", static_cast<std::uint64_t>(character.city_start_us));
   }
+  // Release 0.5.0 has created it with the default mode. Only its owner can change that.
+  std::ignore = ::chmod(file.c_str(), list_file_mode);
   if (text.empty() && std::filesystem::exists(file)) return;
   // A line starts with its newline, so an append never continues a line that an editor has saved.
-  const std::unique_ptr<FILE, int (*)(FILE*)> stream(std::fopen(file.c_str(), "ae"), std::fclose);
-  if (!stream || ::write(::fileno(stream.get()), text.data(), text.size()) != std::ssize(text) ||
-      ::fsync(::fileno(stream.get())) != 0) {
+  const int descriptor =
+      ::open(file.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, list_file_mode);
+  const std::unique_ptr<FILE, int (*)(FILE*)> stream(
+      descriptor < 0 ? nullptr : ::fdopen(descriptor, "a"), std::fclose);
+  if (!stream || ::write(descriptor, text.data(), text.size()) != std::ssize(text) ||
+      ::fsync(descriptor) != 0) {
     throw std::system_error(errno, std::generic_category(), "can't write " + file.string());
   }
   storage::PosixFileSystem().sync_directory(std::filesystem::absolute(file).parent_path());

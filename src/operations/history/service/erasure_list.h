@@ -1,5 +1,5 @@
 // The list of erased characters, in a cluster directory and beside its backups. Each line is
-// "TIME ID CHECKSUM".
+// "TIME ID CHECKSUM [CITY]".
 #pragma once
 
 #include <filesystem>
@@ -11,16 +11,27 @@ namespace nimbara::history {
 
 struct ErasedCharacter {
   ObjectId id{};
-  // Another city has other characters under the same ids, which must stay.
+  // A restored city may give the same id to another user, who must stay.
   std::uint32_t account_checksum = 0;
+  std::int64_t city_start_us = 0;  // The exact CityStart of its city; 0 if that was unknown.
 
   auto operator<=>(const ErasedCharacter&) const = default;
 };
 using ErasureList = std::map<ErasedCharacter, std::int64_t>;  // With the times of the erasures.
 
+// The wall time at which shard 0 got its first leader. It identifies a city across restores.
+struct CityStart {
+  std::int64_t time_us = 0;  // 0 if it is unknown.
+  bool is_exact = false;     // Otherwise it is an upper bound.
+
+  bool operator==(const CityStart&) const = default;
+};
+
+// `leader_starts` is that of shard 0.
+[[nodiscard]] CityStart get_city_start(const std::map<LogIndex, std::int64_t>& leader_starts);
+// Drops the erasures that can't belong to the city.
+[[nodiscard]] ErasureList select_city_erasures(ErasureList list, CityStart city);
 [[nodiscard]] std::uint32_t compute_account_checksum(std::string_view account);
-[[nodiscard]] bool is_listed(const ErasureList& list, ObjectId character,
-                             std::string_view unique_key);
 
 [[nodiscard]] inline std::filesystem::path get_erasure_file(
     const std::filesystem::path& directory) {
@@ -28,7 +39,8 @@ using ErasureList = std::map<ErasedCharacter, std::int64_t>;  // With the times 
 }
 // Both treat an absent file as empty, and throw std::runtime_error for a malformed line.
 [[nodiscard]] ErasureList read_erasure_list(const std::filesystem::path& file);
-// Creates the file even if `additions` is empty. Concurrent calls lose nothing.
+// Creates the file even if `additions` is empty, and makes it private. Concurrent calls lose
+// nothing.
 void extend_erasure_list(const std::filesystem::path& file, const ErasureList& additions);
 
 }  // namespace nimbara::history

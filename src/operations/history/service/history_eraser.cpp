@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "protocol/codec/accounts.h"
+
 namespace nimbara::history {
 
 // The payload of a transfer marks a staff return, and the console reads the outcomes of its
@@ -25,11 +27,36 @@ HistoryEraser::HistoryEraser(Database& database)
 
 void HistoryEraser::apply_list(const ErasureList& list) {
   list_.insert(list.begin(), list.end());
-  for (const auto& [character, time_us] : list) {
-    Statement row = database_->prepare("SELECT key FROM keys WHERE object = ?");
-    if (row.bind(character.id).step() && is_listed(list, character.id, row.get_bytes(0)))
+  if (!city_) return;
+  list_ = select_city_erasures(std::move(list_), *city_);
+  for (const auto& [character, time_us] : list_) {
+    Statement row = database_->prepare("SELECT key, time_us FROM keys WHERE object = ?");
+    if (row.bind(character.id).step()
+            ? is_listed(character.id, row.get_bytes(0), row.get_integer(1))
+            : keyless_characters_.contains(character.id)) {
       erase_character(character.id);
+    }
   }
+}
+
+void HistoryEraser::set_city_start(CityStart city) {
+  if (std::exchange(city_, city) != city) apply_list({});
+}
+
+// A character that was registered after the erasure is a new user. The list has milliseconds.
+bool HistoryEraser::is_listed(ObjectId character, std::string_view key,
+                              std::int64_t time_us) const {
+  if (!city_) return false;
+  const std::optional<AccountKey> account = parse_account_key(key);
+  for (auto entry = list_.lower_bound({character, 0, INT64_MIN});
+       entry != list_.end() && entry->first.id == character; ++entry) {
+    if (key.empty()) return true;
+    if (account && entry->first.account_checksum == compute_account_checksum(account->account) &&
+        time_us / 1'000 <= entry->second / 1'000) {
+      return true;
+    }
+  }
+  return false;
 }
 
 void HistoryEraser::erase_character(ObjectId character) {
@@ -46,9 +73,10 @@ void HistoryEraser::erase_character(ObjectId character) {
     redact_entry_.run(sequences.get_integer(0));
 }
 
-bool HistoryEraser::admit_key(ObjectId owner, const std::string& key) {
-  if (is_listed(list_, owner, key)) erase_character(owner);
-  return !progress_.erased_characters.contains(owner);
+bool HistoryEraser::admit_key(ObjectId owner, const std::string& key, std::int64_t time_us) {
+  if (key.empty()) keyless_characters_.insert(owner);
+  if (is_listed(owner, key, time_us)) erase_character(owner);
+  return !key.empty() && !progress_.erased_characters.contains(owner);
 }
 
 void HistoryEraser::redact_new_entry(const Entry& entry, std::uint64_t sequence) {

@@ -1,6 +1,7 @@
 // Keeps the personal data of erased characters out of the history database.
 #pragma once
 
+#include <optional>
 #include <set>
 
 #include "operations/history/database/entry.h"
@@ -20,11 +21,14 @@ class HistoryEraser {
  public:
   explicit HistoryEraser(Database& database);
 
-  // Erases the listed characters that the database has, and later those that it gets.
+  // Erases the city's listed characters that the database has, and later those that it gets. Before
+  // the first call of set_city_start, it only keeps the list.
   void apply_list(const ErasureList& list);
+  void set_city_start(CityStart city);
   void erase_character(ObjectId character);
-  // Returns whether the key may be stored, and erases its owner if that is listed.
-  [[nodiscard]] bool admit_key(ObjectId owner, const std::string& key);
+  // Returns whether the key may be stored, and erases its owner if that is listed. `time_us` is not
+  // after the owner's registration. An empty key stands for a character that has lost its own.
+  [[nodiscard]] bool admit_key(ObjectId owner, const std::string& key, std::int64_t time_us);
   // Call it after the insertion of `entry`.
   void redact_new_entry(const Entry& entry, std::uint64_t sequence);
   // Rewrites the database and empties its write-ahead log, outside any transaction. Returns false
@@ -34,9 +38,14 @@ class HistoryEraser {
   [[nodiscard]] const ErasureProgress& get_progress() const { return progress_; }
 
  private:
+  [[nodiscard]] bool is_listed(ObjectId character, std::string_view key,
+                               std::int64_t time_us) const;
+
   Database* database_;
   Statement redact_entry_;
   ErasureList list_;
+  std::optional<CityStart> city_;
+  std::set<ObjectId> keyless_characters_;
   ErasureProgress progress_;
 };
 

@@ -101,12 +101,17 @@ void HistoryWriter::add_dropped_event(const Entry& event) {
 
 void HistoryWriter::add_key(ObjectId object, const std::string& key, std::int64_t time_us) {
   begin_transaction();
-  if (eraser_.admit_key(object, key)) insert_key_.run(object, key, time_us);
+  if (eraser_.admit_key(object, key, time_us)) insert_key_.run(object, key, time_us);
 }
 
 void HistoryWriter::apply_erasures(const ErasureList& list) {
   begin_transaction();
   eraser_.apply_list(list);
+}
+
+void HistoryWriter::set_city_start(CityStart city) {
+  begin_transaction();
+  eraser_.set_city_start(city);
 }
 
 void HistoryWriter::erase_character(ObjectId character) {

@@ -59,6 +59,7 @@ class HistoryWriter {
 
   // HistoryEraser describes these. Call purge_file right after a commit.
   void apply_erasures(const ErasureList& list);
+  void set_city_start(CityStart city);
   void erase_character(ObjectId character);
   [[nodiscard]] bool purge_file(const std::set<ObjectId>& characters) {
     return eraser_.purge_file(characters);

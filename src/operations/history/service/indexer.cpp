@@ -27,15 +27,17 @@ std::unique_ptr<storage::DirectoryLock> create_and_lock(storage::FileSystem& fil
 // `world` is a CreateWorld or a ShardState.
 template <typename World>
 void add_world_keys(const World& world, std::int64_t time_us, HistoryWriter& writer) {
-  for (const proto::Object& object : world.objects()) {
-    const std::string& key = object.data().unique_key();
-    if (!key.empty()) writer.add_key(ObjectId{object.id()}, key, time_us);
-  }
+  const auto add_key = [&](ObjectId id, const proto::ObjectData& data) {
+    if (!data.unique_key().empty() || data.kind() == proto::KIND_PLAYER_CHARACTER)
+      writer.add_key(id, data.unique_key(), time_us);
+  };
+  for (const proto::Object& object : world.objects()) add_key(ObjectId{object.id()}, object.data());
   for (const std::string& group : world.dormant_groups()) {
-    for (const Object& object : unpack_group(group)) {
-      const std::string& key = object.data->unique_key();
-      if (!key.empty()) writer.add_key(object.id, key, time_us);
-    }
+    for (const Object& object : unpack_group(group)) add_key(object.id, *object.data);
+  }
+  if constexpr (std::is_same_v<World, proto::ShardState>) {
+    for (const proto::ClaimKey& claim : world.remote_keys())
+      writer.add_key(ObjectId{claim.object()}, claim.key(), time_us);
   }
 }
 
@@ -137,6 +139,8 @@ void Indexer::consume_entry(ShardId shard, const StreamElement& element,
   const std::vector<ShardId> dependent_shards = state_.list_shards_ahead_of(shard);
   const std::optional<std::string> failed_node = find_failed_node(record, state.authority);
   const ApplyResult result = state.authority.apply(element.index, record);
+  if (shard == ShardId{} && record.is_leader_start())
+    writer_.set_city_start(get_city_start(state.authority.get_metadata().leader_starts));
   shards_[shard].applied_byte_count += element.bytes.size();
   shards_[shard].has_raft_entry |= record.type_case() == proto::Record::TYPE_NOT_SET;
   movement.handle_applied(state.authority.get_store(), result);
@@ -240,6 +244,9 @@ void Indexer::install_state(ShardId shard, LogIndex index, std::string_view byte
   CityState::Shard& state = state_.get_shard(shard);
   state.install_state(index, bytes);
   shards_[shard].movement.handle_state(state.authority.get_store());
+  // The first record creates the world, before any leader.
+  if (shard == ShardId{} && index > LogIndex{1})
+    writer_.set_city_start(get_city_start(state.authority.get_metadata().leader_starts));
 }
 
 void Indexer::check_last_record(ShardId shard, const proto::Record& record) {

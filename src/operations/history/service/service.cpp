@@ -370,15 +370,31 @@ ServiceStatus HistoryService::get_status() const {
 
 void HistoryService::start_erasures(const ErasureList& additions) const {
   Implementation& service = *implementation_;
-  extend_erasure_list(service.options_.erasure_file, additions);
-  service.loop_.post([&service, additions] {
-    service.indexer_.get_writer().apply_erasures(additions);
+  ErasureList list;
+  read_state([&](const CityState& state) {
+    const ShardMetadata& metadata = state.get_shards().at(0).authority.get_metadata();
+    const CityStart city = get_city_start(metadata.leader_starts);
+    // The registration has the time of the leader's clock, which may be ahead of the local one.
+    for (const auto& [character, time_us] : additions) {
+      list[{character.id, character.account_checksum, city.is_exact ? city.time_us : 0}] =
+          std::max(time_us, metadata.lineage.last_record().wall_time_us());
+    }
+  });
+  extend_erasure_list(service.options_.erasure_file, list);
+  service.loop_.post([&service, list] {
+    for (const auto& [character, time_us] : list)
+      service.indexer_.get_writer().erase_character(character.id);
     service.commit();
   });
 }
 
 ErasureList HistoryService::read_erasure_list() const {
-  return history::read_erasure_list(implementation_->options_.erasure_file);
+  CityStart city;
+  read_state([&](const CityState& state) {
+    city = get_city_start(state.get_shards().at(0).authority.get_metadata().leader_starts);
+  });
+  return select_city_erasures(history::read_erasure_list(implementation_->options_.erasure_file),
+                              city);
 }
 
 ErasureProgress HistoryService::get_erasure_progress() const {
