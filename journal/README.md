@@ -56,6 +56,7 @@ The [manual](../docs) describes the present.
 - [Records and indexes](records-and-indexes.md)
 - [Import, erasure and world fields](import-and-erasure.md)
 - [A quorum orders the assignments of world fields](world-field-versions.md)
+- [The city of an erasure](erasure-city.md)
 - [Timings of the features of 0.5.0](feature-timings.md)
 - [Removing tombstones](tombstone-removal.md)
 - [Bounded work: messages, grants, snapshots and sizes](bounded-work.md)
