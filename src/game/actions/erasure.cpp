@@ -13,8 +13,8 @@ constexpr std::size_t max_rewritten_byte_count = max_transaction_byte_count / 4;
 // Includes the fields and the types that an edit has removed, because their values stay saved.
 std::set<std::string> list_personal_fields(const Content& content,
                                            const std::set<ObjectId>& characters,
-                                           const Object& object, ObjectId root) {
-  const std::string_view type_name = read_type_name(*object.data);
+                                           const proto::ObjectData& data, ObjectId root) {
+  const std::string_view type_name = read_type_name(data);
   const proto::TypeDefinition* type = content.find_type(type_name);
   for (const proto::TypeDefinition& retired : content.get_message().retired_types()) {
     if (type == nullptr && retired.name() == type_name) type = &retired;
@@ -26,9 +26,8 @@ std::set<std::string> list_personal_fields(const Content& content,
     proto::FieldDefinition reference;
     reference.set_name(field.personal_to());
     reference.set_type(proto::FieldDefinition::TYPE_OBJECT);
-    const ObjectId subject = field.personal_to().empty()
-                                 ? root
-                                 : ObjectId{read_saved_field(*object.data, reference).object()};
+    const ObjectId subject =
+        field.personal_to().empty() ? root : ObjectId{read_saved_field(data, reference).object()};
     if (characters.contains(subject)) names.insert(field.name());
   };
   std::ranges::for_each(type->fields(), examine_field);
@@ -36,16 +35,53 @@ std::set<std::string> list_personal_fields(const Content& content,
   return names;
 }
 
-// Calls `edit` with the parsed section, after it has removed the fields `names`.
-template <typename Section, typename Editor>
-void edit_section(std::string& bytes, const std::set<std::string>& names, const Editor& edit) {
-  Section section;
-  section.ParseFromString(bytes);
+template <typename Section>
+void remove_fields(const std::set<std::string>& names, Section& section) {
   auto& fields = *section.mutable_fields();
   fields.erase(
       std::remove_if(fields.begin(), fields.end(),
                      [&](const proto::Field& field) { return names.contains(field.name()); }),
       fields.end());
+}
+
+// Returns whether `item` or its contents have changed.
+bool redact_offered_item(const Content& content, const std::set<ObjectId>& characters,
+                         ObjectId offerer, proto::OfferedItem& item) {
+  bool has_changed = false;
+  if (const int field_count = item.public_state().fields_size(); field_count > 0) {
+    proto::ObjectData data;
+    data.set_public_state(item.public_state().SerializeAsString());
+    remove_fields(list_personal_fields(content, characters, data, offerer),
+                  *item.mutable_public_state());
+    has_changed = item.public_state().fields_size() != field_count;
+  }
+  for (proto::OfferedItem& held : *item.mutable_contents())
+    has_changed |= redact_offered_item(content, characters, offerer, held);
+  return has_changed;
+}
+
+// A received offer has a copy of its item's public fields. Returns the controller state without the
+// personal ones, or nothing if it has none.
+std::optional<std::string> redact_offers(const Content& content,
+                                         const std::set<ObjectId>& characters,
+                                         const Object& object) {
+  if (get_kind(object) != proto::KIND_PLAYER_CHARACTER) return std::nullopt;
+  proto::ControllerState state = get_controller_state(*object.data);
+  bool has_changed = false;
+  for (proto::ControllerState::TradeOffer& offer : *state.mutable_trade_offers()) {
+    if (!offer.has_offered_item()) continue;
+    has_changed |= redact_offered_item(content, characters, ObjectId{offer.offerer()},
+                                       *offer.mutable_offered_item());
+  }
+  return has_changed ? std::optional(state.SerializeAsString()) : std::nullopt;
+}
+
+// Calls `edit` with the parsed section, after it has removed the fields `names`.
+template <typename Section, typename Editor>
+void edit_section(std::string& bytes, const std::set<std::string>& names, const Editor& edit) {
+  Section section;
+  section.ParseFromString(bytes);
+  remove_fields(names, section);
   edit(section);
   bytes = section.SerializeAsString();
 }
@@ -77,17 +113,20 @@ std::optional<proto::ObjectData> remove_personal_data(const Content& content,
                                                       const Object& object, ObjectId root) {
   const bool is_erased_character =
       characters.contains(object.id) && get_kind(object) == proto::KIND_PLAYER_CHARACTER;
-  const std::set<std::string> names = list_personal_fields(content, characters, object, root);
-  if (names.empty() && !is_erased_character) return std::nullopt;
+  const std::set<std::string> names = list_personal_fields(content, characters, *object.data, root);
+  const std::optional<std::string> controller_state = redact_offers(content, characters, object);
+  if (names.empty() && !is_erased_character && !controller_state) return std::nullopt;
   proto::ObjectData data = *object.data;
+  if (controller_state) data.set_controller_state(*controller_state);
   edit_section<proto::PublicState>(*data.mutable_public_state(), names, [&](auto& state) {
     if (is_erased_character) state.clear_name();
   });
   edit_section<proto::ControllerState>(*data.mutable_controller_state(), names, [&](auto& state) {
     if (is_erased_character) clear_user(state);
   });
-  edit_section<proto::ServerState>(*data.mutable_server_state(), names,
-                                   [](auto& state) { state.clear_undeclared_fields(); });
+  edit_section<proto::ServerState>(*data.mutable_server_state(), names, [&](auto& state) {
+    if (is_erased_character || !names.empty()) state.clear_undeclared_fields();
+  });
   if (is_erased_character) data.clear_unique_key();
   if (is_erased_character && data.has_input()) {
     for (proto::ActionResult& result : *data.mutable_input()->mutable_results())

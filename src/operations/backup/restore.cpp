@@ -231,8 +231,11 @@ void drop_erased_accounts(const history::ErasureList& erasures, std::int64_t bac
   std::erase_if(restrictions, [&](const auto& restriction) {
     const std::uint32_t checksum = history::compute_account_checksum(
         parse_account_key(restriction.first).value_or(AccountKey{}).account);
+    const std::int64_t time_us =
+        std::max(restriction.second.ban_time_us, restriction.second.removal_time_us);
+    const std::int64_t latest_us = time_us == 0 ? backup_end_us : std::min(time_us, backup_end_us);
     return std::ranges::any_of(erasures, [&](const auto& erasure) {
-      return erasure.first.account_checksum == checksum && erasure.second > backup_end_us;
+      return erasure.first.account_checksum == checksum && erasure.second > latest_us;
     });
   });
 }

@@ -30,7 +30,9 @@ void Eraser::run_passes(const std::stop_token& stop) {
   std::set<ObjectId> previous_characters;
   std::size_t previous_target_count = SIZE_MAX;
   while (sleep_for(min_pass_interval, stop)) {
+    review_completed_erasures();
     std::set<ObjectId> characters = history_.get_erasure_progress().unpurged_characters;
+    characters.insert(reopened_characters_.begin(), reopened_characters_.end());
     if (std::exchange(previous_characters, characters) != characters) {
       pass_time = {};
       previous_target_count = SIZE_MAX;
@@ -55,6 +57,29 @@ void Eraser::run_passes(const std::stop_token& stop) {
   }
 }
 
+void Eraser::review_completed_erasures() {
+  std::optional<std::uint64_t> version;
+  history_.read_state([&](const history::CityState& state) {
+    if (const auto* definition = state.find_definition()) version = definition->version();
+  });
+  if (version == reviewed_version_) return;
+  const history::ErasureProgress progress = history_.get_erasure_progress();
+  std::set<ObjectId> characters;
+  std::ranges::set_difference(progress.erased_characters, progress.unpurged_characters,
+                              std::inserter(characters, characters.end()));
+  try {
+    if (!characters.empty()) {
+      city_.require_current_state();
+      if (!find_targets(characters).empty()) reopened_characters_.merge(characters);
+    }
+  } catch (const ApiError&) {
+    return;  // The city is unavailable.
+  } catch (const std::exception& error) {
+    spdlog::error("the review of completed erasures has failed: {}", error.what());
+  }
+  reviewed_version_ = version;
+}
+
 std::size_t Eraser::run_pass(const std::set<ObjectId>& characters, const std::stop_token& stop) {
   city_.require_current_state();
   if (const std::set<ObjectId> targets = find_targets(characters); !targets.empty()) {
@@ -63,6 +88,7 @@ std::size_t Eraser::run_pass(const std::set<ObjectId>& characters, const std::st
   }
   operations_.erase_personal_data(characters, history_.read_erasure_list());
   history_.purge_files(characters);
+  std::erase_if(reopened_characters_, [&](ObjectId id) { return characters.contains(id); });
   operations_.insert_operation({.staff_name = eraser_name,
                                 .command = "erased",
                                 .arguments = describe_erased_characters(characters),

@@ -1,6 +1,6 @@
 // Completes the erasures that the history has begun: in the city, the staff log and the files.
 //
-// It keeps no state. Each pass scans the whole city and sends a command to every root that still
+// It saves no state. Each pass scans the whole city and sends a command to every root that still
 // has personal data, until a pass finds none. So it also completes an erasure after a crash.
 #pragma once
 
@@ -20,6 +20,8 @@ class Eraser {
 
  private:
   void run_passes(const std::stop_token& stop);
+  // Scans the city at the start and after each edit, which may have made further fields personal.
+  void review_completed_erasures();
   // Returns the number of roots that had personal data.
   std::size_t run_pass(const std::set<ObjectId>& characters, const std::stop_token& stop);
   [[nodiscard]] std::set<ObjectId> find_targets(const std::set<ObjectId>& characters) const;
@@ -32,6 +34,8 @@ class Eraser {
   const CityReader& city_;
   OperationLog& operations_;
   ActionSender& sender_;
+  std::optional<std::uint64_t> reviewed_version_;  // Of the world definition.
+  std::set<ObjectId> reopened_characters_;         // Those that the review has to erase again.
   std::jthread thread_{std::bind_front(&Eraser::run_passes, this)};
 };
 

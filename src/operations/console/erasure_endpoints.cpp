@@ -1,4 +1,5 @@
 #include "game/transaction/objects.h"
+#include "operations/console/api_error.h"
 #include "operations/console/endpoint.h"
 #include "operations/console/eraser.h"
 #include "operations/history/database/time_text.h"
@@ -10,10 +11,23 @@ namespace {
 
 constexpr Duration completion_poll_interval = 50ms;
 
+// Waits until the console has every registration that was confirmed before the call.
+void wait_for_registrations(const Backend& backend, Instant deadline) {
+  for (const Instant start = Instant::clock::now();;
+       std::this_thread::sleep_for(completion_poll_interval)) {
+    const Instant now = Instant::clock::now();
+    if (backend.history.get_status().shards.at(0).applied_age < now - start) return;
+    if (now >= deadline)
+      throw ApiError(ErrorStatus::unavailable, "the console has not caught up with shard 0");
+  }
+}
+
 // An earlier erasure that overlapped the creation of a character may have left a gap in the
 // numbers.
-std::set<ObjectId> find_characters(const Backend& backend, const std::string& account) {
+std::set<ObjectId> find_characters(const Backend& backend, const std::string& account,
+                                   Instant deadline) {
   backend.city.require_current_state();
+  wait_for_registrations(backend, deadline);
   std::set<ObjectId> characters;
   backend.history.read_state([&](const history::CityState& state) {
     for (std::uint32_t number = 1; number <= max_character_number; ++number)
@@ -27,7 +41,7 @@ std::set<ObjectId> find_characters(const Backend& backend, const std::string& ac
 
 HttpResponse erase_account(Backend& backend, const ApiRequest& request) {
   const std::string account = request.arguments["account"];
-  const std::set<ObjectId> characters = find_characters(backend, account);
+  const std::set<ObjectId> characters = find_characters(backend, account, request.deadline);
   for (const ObjectId id : characters) {
     const auto state = backend.history.find_object(id);
     const proto::Access access =

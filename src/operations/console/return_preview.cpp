@@ -22,7 +22,11 @@ using history::Loss;
 
 constexpr std::size_t max_arrival_count = 5;
 
-bool is_player(const history::Party& party) { return party.key.starts_with(account_key_prefix); }
+// An erased character has no key.
+bool is_player(Database& database, const history::Party& party) {
+  return party.key.starts_with(account_key_prefix) ||
+         database.prepare("SELECT 1 FROM erased_characters WHERE object = ?").bind(party.id).step();
+}
 
 std::vector<history::StashTotal> read_source_totals(Database& database, const ReturnSource& source,
                                                     std::pair<ObjectId, ObjectId> players) {
@@ -166,7 +170,7 @@ void add_warnings(Database& database, ObjectId player, ReturnPreview& preview) {
                                    total.taken_count <= total.stored_count;
                           }),
       "the receiver has taken no more of these goods from the stash than it has stored there");
-  add_warning(!is_player(transfer.destination_root),
+  add_warning(!is_player(database, transfer.destination_root),
               "the receiver is no player, so it may hold other players' goods");
   add_warning(!are_goods_untouched(database, preview),
               "the goods have moved or changed since the transfer");
@@ -202,7 +206,7 @@ Entry read_returnable_transfer(Database& database, std::uint64_t sequence, Objec
     throw std::invalid_argument(
         fmt::format("entry {} moved no goods between two holders", sequence));
   }
-  if ((is_player(transfer->source_root) && transfer->source_root.id != player) ||
+  if ((is_player(database, transfer->source_root) && transfer->source_root.id != player) ||
       transfer->destination_root.id == player) {
     throw std::invalid_argument(fmt::format("this account lost nothing in entry {}", sequence));
   }

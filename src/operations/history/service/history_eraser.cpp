@@ -2,10 +2,40 @@
 
 #include <algorithm>
 #include <array>
+#include <nlohmann/json.hpp>
 
 #include "protocol/codec/accounts.h"
 
 namespace nimbara::history {
+namespace {
+
+// An action's target and a return's recipient are no participants, so no index has their entries.
+// One scan serves all `characters`.
+void redact_actions_on(const std::set<ObjectId>& characters, Database& database,
+                       Statement& redact_entry) {
+  std::vector<std::string> ids;
+  ids.reserve(characters.size());
+  for (const ObjectId id : characters) ids.push_back(std::to_string(to_number(id)));
+  Statement rows = database.prepare(
+      "WITH ids AS (SELECT value FROM json_each(?)) SELECT sequence FROM entries WHERE "
+      "CASE WHEN instr(arguments, 'target') AND json_valid(arguments) "
+      "THEN arguments ->> '$.target' IN ids OR "
+      "arguments ->> '$.staff.restore.recipient' IN ids END");
+  std::vector<std::int64_t> sequences;
+  for (rows.bind(nlohmann::json(ids).dump()); rows.step();)
+    sequences.push_back(rows.get_integer(0));
+  if (sequences.empty()) return;
+  database.execute("BEGIN IMMEDIATE");
+  try {
+    for (const std::int64_t sequence : sequences) redact_entry.run(sequence);
+    database.execute("COMMIT");
+  } catch (const DatabaseError&) {
+    database.execute("ROLLBACK");
+    throw;
+  }
+}
+
+}  // namespace
 
 // The payload of a transfer marks a staff return, and the console reads the outcomes of its
 // commands from the staff events. The creation of a character has it as `item`.
@@ -89,6 +119,8 @@ void HistoryEraser::redact_new_entry(const Entry& entry, std::uint64_t sequence)
 }
 
 bool HistoryEraser::purge_file(const std::set<ObjectId>& characters) {
+  if (scanned_characters_ != characters) redact_actions_on(characters, *database_, redact_entry_);
+  scanned_characters_ = characters;
   if (!database_->discard_deleted_bytes()) return false;
   for (const ObjectId character : characters) {
     database_->prepare("UPDATE erased_characters SET is_purged = TRUE WHERE object = ?")

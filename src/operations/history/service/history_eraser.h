@@ -46,6 +46,7 @@ class HistoryEraser {
   ErasureList list_;
   std::optional<CityStart> city_;
   std::set<ObjectId> keyless_characters_;
+  std::set<ObjectId> scanned_characters_;  // A retry of purge_file need not scan for them again.
   ErasureProgress progress_;
 };
 

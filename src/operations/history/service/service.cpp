@@ -107,6 +107,7 @@ class HistoryService::Implementation final : public FollowerProcess {
     }
     indexer_.get_writer().apply_erasures(history::read_erasure_list(options_.erasure_file));
     indexer_.commit();
+    erasure_progress_ = indexer_.get_writer().get_erasure_progress();
     for (const ShardProgress& progress : reader_.read_progress()) {
       initial_database_indexes_[progress.shard] = progress.log_index;
     }
