@@ -6,6 +6,8 @@
 
 #include "core/limits.h"
 #include "game/actions/erasure.h"
+#include "game/transaction/custom_fields.h"
+#include "game/transaction/objects.h"
 #include "operations/console/api_error.h"
 #include "operations/history/follower/city_snapshot.h"
 
@@ -21,6 +23,34 @@ constexpr Duration window_poll_interval = 2ms;
 // Their ids fit one action.
 constexpr std::size_t max_pass_character_count = 256;
 constexpr auto eraser_name = "local:console";
+
+bool has_reference(const proto::Value& value, const std::set<ObjectId>& characters) {
+  return characters.contains(ObjectId{value.object()}) ||
+         std::ranges::any_of(
+             value.list().elements(),
+             [&](const auto& element) { return has_reference(element, characters); }) ||
+         std::ranges::any_of(value.table().fields(), [&](const auto& field) {
+           return has_reference(field.value(), characters);
+         });
+}
+
+// A migration may make any saved reference the subject of a personal field.
+bool may_become_personal(const game::Content& content, const std::set<ObjectId>& characters,
+                         const Object& object) {
+  if (!game::needs_migration(content, object) ||
+      std::ranges::none_of(content.find_type(object)->fields(),
+                           &proto::FieldDefinition::has_personal_to)) {
+    return false;
+  }
+  const auto has_subject = [&](const auto& section) {
+    return std::ranges::any_of(section.fields(), [&](const proto::Field& field) {
+      return has_reference(field.value(), characters);
+    });
+  };
+  return has_subject(game::get_public_state(*object.data)) ||
+         has_subject(game::get_controller_state(*object.data)) ||
+         has_subject(game::get_server_state(*object.data));
+}
 
 }  // namespace
 
@@ -63,6 +93,7 @@ void Eraser::review_completed_erasures() {
     if (const auto* definition = state.find_definition()) version = definition->version();
   });
   if (version == reviewed_version_) return;
+  migrated_characters_.clear();
   const history::ErasureProgress progress = history_.get_erasure_progress();
   std::set<ObjectId> characters;
   std::ranges::set_difference(progress.erased_characters, progress.unpurged_characters,
@@ -70,7 +101,8 @@ void Eraser::review_completed_erasures() {
   try {
     if (!characters.empty()) {
       city_.require_current_state();
-      if (!find_targets(characters).empty()) reopened_characters_.merge(characters);
+      if (!find_targets(characters, /*includes_unmigrated=*/false).empty())
+        reopened_characters_.merge(characters);
     }
   } catch (const ApiError&) {
     return;  // The city is unavailable.
@@ -82,8 +114,13 @@ void Eraser::review_completed_erasures() {
 
 std::size_t Eraser::run_pass(const std::set<ObjectId>& characters, const std::stop_token& stop) {
   city_.require_current_state();
-  if (const std::set<ObjectId> targets = find_targets(characters); !targets.empty()) {
+  // A command migrates its target first. One attempt must do, because a migration may fail for
+  // ever.
+  if (const std::set<ObjectId> targets =
+          find_targets(characters, /*includes_unmigrated=*/migrated_characters_ != characters);
+      !targets.empty()) {
     send_commands(characters, targets, stop);
+    migrated_characters_ = characters;
     return targets.size();
   }
   operations_.erase_personal_data(characters, history_.read_erasure_list());
@@ -96,15 +133,18 @@ std::size_t Eraser::run_pass(const std::set<ObjectId>& characters, const std::st
   return 0;
 }
 
-std::set<ObjectId> Eraser::find_targets(const std::set<ObjectId>& characters) const {
+std::set<ObjectId> Eraser::find_targets(const std::set<ObjectId>& characters,
+                                        bool includes_unmigrated) const {
   const game::Content content(city_.get_definition());
   std::set<ObjectId> targets;
   std::optional<history::CitySnapshot> snapshot;
   history_.read_state([&](const history::CityState& state) { snapshot.emplace(state); });
   snapshot->visit_objects(
       [&](const Object& object, const history::CitySnapshot::Location& location) {
-        if (game::remove_personal_data(content, characters, object, location.root))
+        if (game::remove_personal_data(content, characters, object, location.root) ||
+            (includes_unmigrated && may_become_personal(content, characters, object))) {
           targets.insert(location.root);
+        }
       });
   // Target 0 stands for what is in transit: an item, or the notice that frees a key in shard 0.
   const auto& remote_keys = snapshot->get_shards().front().metadata.transfers.remote_keys;

@@ -24,7 +24,8 @@ class Eraser {
   void review_completed_erasures();
   // Returns the number of roots that had personal data.
   std::size_t run_pass(const std::set<ObjectId>& characters, const std::stop_token& stop);
-  [[nodiscard]] std::set<ObjectId> find_targets(const std::set<ObjectId>& characters) const;
+  [[nodiscard]] std::set<ObjectId> find_targets(const std::set<ObjectId>& characters,
+                                                bool includes_unmigrated) const;
   void send_commands(const std::set<ObjectId>& characters, const std::set<ObjectId>& targets,
                      const std::stop_token& stop);
   // Returns false if it has to stop.
@@ -36,6 +37,7 @@ class Eraser {
   ActionSender& sender_;
   std::optional<std::uint64_t> reviewed_version_;  // Of the world definition.
   std::set<ObjectId> reopened_characters_;         // Those that the review has to erase again.
+  std::set<ObjectId> migrated_characters_;         // A pass has woken their unmigrated objects.
   std::jthread thread_{std::bind_front(&Eraser::run_passes, this)};
 };
 
