@@ -48,9 +48,15 @@ The testers' scripts, once each on four shared CPUs:
 | Case | Before, by the testers | After |
 |---|---|---|
 | 15,000 timers query once | None completed in 150 s | All complete, each with one rerun |
+| 150,000 such timers | Not run | All complete; a bystander waits under 5 s |
 | 4,000 pages of 250 kB | 13 leader changes in 120 s | None; a bystander waits 64 ms |
 | 100 players read 250 kB at 100 Mbit/s | A bystander waits 8.3 s | 0.4 s |
 | 12,000 timers after a district's outage of 30 s | No result for 64 s | A bystander waits 60 ms |
+
+## Tests
+
+`HandlerConsistencyTest` passed 210 runs, of which one [found an older bug](bugs/wall-timer-repeats-within-step.md) by its
+duration. It fails in its first seed if answers ignore the hash. `WaitingHandlerTest` fails without the limits.
 
 ## Not fixed
 

@@ -14,4 +14,5 @@ existed at the query's barrier have run it. It omits later ones, so continual cr
 
 **Rejected.** A further index key for each uninitialized object: every object of a type without the handler would have one.
 
-**Cost.** The first such query of a leadership or a definition waits for a scan of the type's index.
+**Cost.** The first such query of a leadership or a definition waits for a scan of the type's index. After an import
+or a new `on_create`, it also waits until the dormant objects have woken, at about 3,000 per second and shard.

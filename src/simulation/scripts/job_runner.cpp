@@ -30,7 +30,8 @@ JobResult JobRunner::run_background_handler(ObjectId root, const RetryKey& call,
   const std::uint32_t previous_counter = context_.last_counter;
   const auto run_handler = [&](game::Transaction& transaction, script::Host& host) {
     script::Outcome outcome = handler(transaction, host);
-    if (!transaction.get_store().contains(root))
+    // The older calls wait for an on_create.
+    if (!transaction.get_store().contains(root) && call.type != RetryKey::Type::creation)
       outcome.must_rerun = background_jobs_.await_older_jobs(root, call);
     return outcome;
   };

@@ -111,5 +111,25 @@ TEST_F(WaitingHandlerTest, WallTimerFiresOnceIfTheClockIsSetBackWithinAStep) {
   EXPECT_THAT(collect_event_names(), ElementsAre("paid"));
 }
 
+TEST_F(WaitingHandlerTest, AddedOnCreateDeletesAnObjectWhoseTimerWaits) {
+  const std::string source = R"(
+    nimbara.define_action('start', function(actor)
+      nimbara.set_timer(nimbara.create_object('sign', {position = actor}), 'look_up', 0)
+    end)
+    nimbara.on_timer('look_up', function() nimbara.find_by_key('bank') end))";
+  start_with_script(source);
+  ASSERT_EQ(run_action(alice_, make_script_action("start")), proto::RESULT_OK);
+  cluster_.run_for(200ms);
+  ASSERT_EQ(get_requests().size(), 1U);
+  reload_script(source + R"(
+    nimbara.on_create('sign', function(sign)
+      nimbara.delete_object(sign)
+      nimbara.emit_event('deleted')
+    end))");
+  answer_requests();
+  cluster_.run_for(1s);
+  EXPECT_THAT(collect_event_names(), ElementsAre("deleted"));
+}
+
 }  // namespace
 }  // namespace nimbara::simulation
