@@ -1,8 +1,38 @@
 #include "log/directory/character_reporter.h"
 
+#include "protocol/codec/accounts.h"
 #include "protocol/codec/districts.h"
 
 namespace nimbara::shard {
+namespace {
+
+bool is_command_for(ObjectId character, const proto::Message& message) {
+  proto::MessagePayload payload;
+  return payload.ParseFromString(message.payload()) && is_user_command(payload.staff().command()) &&
+         !payload.staff().has_result() && ObjectId{payload.staff().target()} == character;
+}
+
+// Returns whether this shard has yet to pass a command for `character` on to shard 0.
+bool has_unforwarded_command(const Authority& authority, ObjectId character) {
+  const ObjectStore& store = authority.get_store();
+  const auto has_command = [&](ObjectId target) {
+    return std::ranges::any_of(store.get_message_table().collect_queue(target), [&](auto queued) {
+      return is_command_for(character, *store.get_messages().at(queued.id));
+    });
+  };
+  const ShardMetadata& metadata = authority.get_metadata();
+  if (has_command(character)) return true;
+  if (ShardId{metadata.definition->shard()} == directory_shard) return false;
+  for (const auto& [key, forwarded] : metadata.transfers.forwarded_messages) {
+    if (key.destination != directory_shard) break;
+    if (ObjectId{forwarded->message().target()} == user_directory_id &&
+        is_command_for(character, forwarded->message()))
+      return true;
+  }
+  return has_command(user_directory_id);
+}
+
+}  // namespace
 
 void CharacterReporter::handle_query(const proto::CharacterQuery& query) {
   for (const proto::CharacterQuery::Entry& entry : query.entries()) {
@@ -47,6 +77,8 @@ void CharacterReporter::examine_character(const proto::CharacterQuery::Entry& en
   const Object* character = authority_.get_store().find(ObjectId{entry.character()});
   proto::ControllerState state;
   if (character == nullptr || !state.ParseFromString(character->data->controller_state())) return;
+  // Shard 0 applies no command before the row is complete, so the stored ones keep their order.
+  if (!entry.has_copy() && has_unforwarded_command(authority_, character->id)) return;
   const proto::InputState& login = character->data->input();
   const std::uint64_t deletion_nonce = entry.copy().deletion_nonce();
   proto::Input input;

@@ -32,6 +32,19 @@ void replace_message(const proto::Message& message, const Staff& staff, std::uin
   change.set_message_payload(payload.SerializeAsString());
 }
 
+// The target of an `undelete` may have executed a deletion that the row still shows as pending.
+bool can_apply_command(const proto::UserRow& row, const Staff& staff) {
+  const Character* target = find_row_character(row, ObjectId{staff.target()});
+  return !staff.has_result() &&
+         !(staff.command().has_undelete() && target != nullptr && target->deletion().is_pending());
+}
+
+// A command that a release up to 0.5.0 has sent to its target arrives after later ones.
+bool is_earlier_command(const Staff& staff, const Staff& other) {
+  return staff.actor() != 0 && staff.actor() == other.actor() &&
+         staff.action_sequence() < other.action_sequence();
+}
+
 proto::Record make_record(proto::ChangeUser change) {
   proto::Record record;
   *record.mutable_change_user() = std::move(change);
@@ -39,10 +52,13 @@ proto::Record make_record(proto::ChangeUser change) {
 }
 
 void add_query_entries(const AccountState& state, const CharacterReports& reports,
+                       const std::set<ObjectId>& unverified_characters,
                        const proto::ObserveShard& position, proto::CharacterQuery& query) {
   for (const ObjectId id : state.characters) {
     const Character* character = find_row_character(state.row, id);
-    if (character == nullptr ? reports.contains(id) : !needs_report(state.row, *character))
+    if (character == nullptr
+            ? reports.contains(id)
+            : !needs_report(state.row, *character) && !unverified_characters.contains(id))
       continue;
     proto::CharacterQuery::Entry& entry = *query.add_entries();
     entry.set_character(to_number(id));
@@ -71,6 +87,13 @@ void UserDirectory::request_completion(const std::string& account, bool may_wake
   Job& job = schedule_job(account);
   job.completion_deadline = environment_.get_time() + completion_timeout;
   job.may_wake |= may_wake;
+}
+
+void UserDirectory::request_verification(const std::string& account) {
+  const AccountState state = read_account(authority_.get_state(), account);
+  Job& job = schedule_job(account);
+  for (const Character& character : state.row.characters())
+    job.unverified_characters.insert(ObjectId{character.id()});
 }
 
 void UserDirectory::handle_report(const proto::CharacterReport& report) {
@@ -166,7 +189,10 @@ bool UserDirectory::advance_job(const std::string& account, Job& job, proto::Cha
   const auto is_unsettled = [&](const Character& character) {
     return needs_report(state.row, character);
   };
+  std::erase_if(job.unverified_characters,
+                [&](ObjectId id) { return find_row_character(state.row, id) == nullptr; });
   const bool needs_query =
+      !job.unverified_characters.empty() ||
       std::ranges::any_of(state.row.characters(), is_unsettled) ||
       (!state.is_row_complete() && (!job.commands.empty() || now < job.completion_deadline));
   if (job.queried_version != state.row.version()) {
@@ -175,7 +201,8 @@ bool UserDirectory::advance_job(const std::string& account, Job& job, proto::Cha
     job.query_interval = {};
   }
   if (needs_query && now >= job.query_time) {
-    add_query_entries(state, job.reports, get_served_position(authority_.get_metadata()), query);
+    add_query_entries(state, job.reports, job.unverified_characters,
+                      get_served_position(authority_.get_metadata()), query);
     job.query_interval = std::clamp(2 * job.query_interval, min_query_interval, max_query_interval);
     job.query_time = now + job.query_interval;
   }
@@ -219,25 +246,30 @@ std::optional<proto::Record> UserDirectory::complete_account(const std::string& 
 std::optional<proto::ChangeUser> UserDirectory::apply_next_command(const AccountState& state,
                                                                    const Job& job) const {
   if (!state.is_row_complete()) return std::nullopt;
+  Command next;
   for (const MessageId id : job.commands) {
-    auto [message, staff] = read_command(id);
-    if (staff.has_result()) continue;
-    proto::UserRow row = state.row;
-    if (!staff.command().account().empty() && !row.characters().empty())
-      staff.set_target(row.characters(0).id());
-    staff.mutable_command()->clear_account();
-    staff.set_result(apply_user_command(row, staff.command(), ObjectId{staff.target()},
-                                        authority_.get_metadata().definition->player_limits(),
-                                        get_wall_time_us()));
-    proto::ChangeUser change;
-    if (staff.result() == proto::RESULT_OK) {
-      staff.set_row_version(row.version());
-      change = make_row_change(row);
+    Command command = read_command(id);
+    if (can_apply_command(state.row, command.staff) &&
+        (next.message == nullptr || is_earlier_command(command.staff, next.staff))) {
+      next = std::move(command);
     }
-    replace_message(*message, staff, message->target(), change);
-    return change;
   }
-  return std::nullopt;
+  if (next.message == nullptr) return std::nullopt;
+  Staff& staff = next.staff;
+  proto::UserRow row = state.row;
+  if (!staff.command().account().empty() && !row.characters().empty())
+    staff.set_target(row.characters(0).id());
+  staff.mutable_command()->clear_account();
+  staff.set_result(apply_user_command(row, staff.command(), ObjectId{staff.target()},
+                                      authority_.get_metadata().definition->player_limits(),
+                                      get_wall_time_us()));
+  proto::ChangeUser change;
+  if (staff.result() == proto::RESULT_OK) {
+    staff.set_row_version(row.version());
+    change = make_row_change(row);
+  }
+  replace_message(*next.message, staff, next.message->target(), change);
+  return change;
 }
 
 std::optional<proto::ChangeUser> UserDirectory::apply_reports(proto::UserRow row, Job& job,
@@ -247,6 +279,7 @@ std::optional<proto::ChangeUser> UserDirectory::apply_reports(proto::UserRow row
     const auto& [id, report] = entry;
     const Character* character = find_row_character(row, id);
     if (character == nullptr) return false;
+    if (report.user().row_version() >= row.version()) job.unverified_characters.erase(id);
     apply_report(row, report, has_slot(id));
     if (character->may_lack_slot() && requires_ticket(report.user()) && report.has_online_ticket())
       slots_.add_online_character(id, report.online_ticket(), now);

@@ -24,6 +24,9 @@ class UserDirectory {
   // Starts to add the characters that the account's row lacks. Repeat it until the row is complete.
   // Without `may_wake`, it saves no row whose characters would need new copies.
   void request_completion(const std::string& account, bool may_wake);
+  // Queries the characters of the account's row, although they have reported its version.
+  void request_verification(const std::string& account);
+  [[nodiscard]] std::size_t get_job_count() const { return jobs_.size(); }
   // Returns the accounts whose changes were applied or rejected since the last call.
   [[nodiscard]] std::set<std::string> take_changed_accounts() {
     return std::exchange(changed_accounts_, {});
@@ -45,6 +48,7 @@ class UserDirectory {
   struct Job {
     std::deque<MessageId> commands;  // In the order of their arrival.
     CharacterReports reports;        // Those that the row does not reflect yet.
+    std::set<ObjectId> unverified_characters;
     bool is_changing = false;
     bool may_wake = false;
     Instant completion_deadline;  // The row's completion is abandoned at this time.

@@ -171,6 +171,12 @@ void apply_report(proto::UserRow& row, const Report& report, bool has_slot) {
   if (user.row_version() > row.version()) return row.set_version(user.row_version() + 1);
   character->set_saved_version(std::max(character->saved_version(), user.row_version()));
   if (user.row_version() < row.version()) return;
+  // A forced recovery has lost the decision about a deletion, which changes no version.
+  if (!character->deletion().is_pending() &&
+      (user.deletion_nonce() != 0 ||
+       user.deletion_wall_time_us() != character->deletion_wall_time_us())) {
+    return row.set_version(row.version() + 1);
+  }
   if (requires_ticket(user) && (has_slot || !report.has_online_ticket()))
     character->set_may_lack_slot(false);
   if (!character->deletion().is_pending() || user.deletion_nonce() != 0) return;

@@ -116,6 +116,7 @@ void DistrictService::subscribe_components(RecordSubscribers& subscribers) {
   subscribers.subscribe(accounting, queries_);
   subscribers.subscribe(accounting, slot_reporter_, {Record::kSessionRecord});
   subscribers.subscribe(accounting, users_);
+  subscribers.subscribe(accounting, user_migrator_, {Record::kFenceShard});
   subscribers.subscribe(accounting, filler_, {Record::kFillIndexes});
   subscribers.subscribe(before_grants, world_fields_);
   subscribers.subscribe(after_grants, sequencer_);
