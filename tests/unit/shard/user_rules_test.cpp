@@ -50,6 +50,8 @@ TEST_F(UserRulesTest, AccountRecordsItsRemovalFromTheAllowlist) {
   EXPECT_EQ(apply_command("allowlist {}"), proto::RESULT_OK);
   EXPECT_TRUE(row_.access().is_removed_from_allowlist());
   EXPECT_EQ(apply_command("allowlist { is_enabled: true }"), proto::RESULT_OK);
+  EXPECT_EQ(apply_command("ban { expiry_wall_time_us: 99 }"), proto::RESULT_OK);
+  EXPECT_EQ(apply_command("unban {}"), proto::RESULT_OK);
   EXPECT_EQ(row_.access().ShortDebugString(), "is_allowlisted: true");
 }
 
