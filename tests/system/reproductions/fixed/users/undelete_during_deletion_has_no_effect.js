@@ -1,7 +1,7 @@
 // District 1 has deleted a character, and the console shows that, but its report to shard 0 is delayed. `undelete` then has
 // the result OK, and the character stays deleted. --control leaves the link intact.
 import { createCharacter, deleteCharacter } from "@nimbara/client";
-import { Cluster, IS_CONTROL, expectEqual, sleep, teleportPlayer, waitUntil } from "../../harness/index.js";
+import { Cluster, IS_CONTROL, expectEqual, sleep, teleportPlayer } from "../../harness/index.js";
 
 const proxyGroups = [];
 const cluster = await Cluster.start({ shardCount: 2, hasConsole: true, tables: "[players]\nmax_character_count = 2", async configureProcesses(cluster) {
