@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "game/actions/presence_queue.h"
 #include "objects/dormant_group.h"
 #include "operations/history/database/container_search.h"
 #include "operations/history/database/stash_ledger.h"
@@ -403,8 +404,15 @@ std::vector<Entry> EntryExtractor::take_entries(const proto::Batch& batch,
 ObjectId EntryExtractor::track_causing_player(const proto::Transaction& transaction,
                                               const ObjectStore& store) {
   if (causing_players_.size() > max_tracked_message_count) causing_players_.clear();
+  // An object without on_create stays listed.
+  if (creating_players_.size() > max_tracked_message_count) creating_players_.clear();
   const ObjectId actor{transaction.actor()};
   ObjectId player = is_player(store, actor) ? actor : ObjectId{};
+  if (const auto creator = creating_players_.find(actor);
+      creator != creating_players_.end() && transaction.action() == game::create_transaction_name) {
+    player = creator->second;
+    creating_players_.erase(creator);
+  }
   for (const Operation& operation : transaction.operations()) {
     if (!operation.has_consume_message()) continue;
     const auto cause = causing_players_.find(MessageId{operation.consume_message().id()});
@@ -416,6 +424,9 @@ ObjectId EntryExtractor::track_causing_player(const proto::Transaction& transact
     if (player != ObjectId{} && operation.has_send_message()) {
       causing_players_[MessageId{operation.send_message().id()}] = player;
     }
+    const proto::Object& created = operation.create().object();
+    if (player != ObjectId{} && operation.has_create() && created.holder() == 0)
+      creating_players_[ObjectId{created.id()}] = player;
   }
   return player;
 }

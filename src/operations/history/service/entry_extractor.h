@@ -30,13 +30,14 @@ class EntryExtractor {
   };
 
   // Returns Entry::causing_player for `transaction`, and passes it on to the messages that it
-  // sends.
+  // sends and the roots that it creates.
   ObjectId track_causing_player(const proto::Transaction& transaction, const ObjectStore& store);
 
   std::vector<DerivedEntry> entries_;
   // The causing players of the pending messages. It is not saved: without an element, the handler's
   // actor is charged.
   HashMap<MessageId, ObjectId> causing_players_;
+  HashMap<ObjectId, ObjectId> creating_players_;  // Likewise for the on_create of new roots.
   // The payloads of the transactions that execute a staff return.
   HashMap<const proto::Transaction*, std::string> return_marks_;
 };
