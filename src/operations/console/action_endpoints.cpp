@@ -24,9 +24,13 @@ std::int64_t submit_action(Backend& backend, const ApiRequest& request,
                            const std::function<void(Operation&)>& set_action) {
   // A repeated request does not resolve its names again: the first may have deleted the object.
   if (const auto& key = request.idempotency_key) {
-    if (const auto first = backend.operations.find_by_key(request.member.name, *key)) {
-      return first->id;
+    std::optional<Operation> first = backend.operations.find_by_key(request.member.name, *key);
+    if (first && first->result == success_result && first->actor != ObjectId{} &&
+        !backend.city.has_applied_action(first->actor, first->action_sequence)) {
+      backend.sender.await_login(request.deadline);
+      first = backend.operations.find_by_key(request.member.name, *key);
     }
+    if (first) return first->id;
   }
   Operation operation = request.make_operation();
   set_action(operation);

@@ -21,7 +21,7 @@ constexpr Duration login_retry_delay = 1s;
 constexpr Duration token_lifetime = 1h;
 
 struct Submission {
-  Operation operation;
+  std::optional<Operation> operation;  // Without one, it only awaits the login.
   Instant deadline;
   std::promise<std::int64_t> id;
 };
@@ -100,6 +100,7 @@ class ActionSender::Implementation final : public Process, private ClientObserve
       return;
     }
     options.backlog = make_backlog();
+    has_backlog_ = !options.backlog.actions.empty();
     client_.emplace(host_, std::move(options), static_cast<ClientObserver&>(*this));
   }
 
@@ -142,9 +143,11 @@ class ActionSender::Implementation final : public Process, private ClientObserve
   void send_submissions() {
     for (; !submissions_.empty(); submissions_.pop_front()) {
       Submission& submission = submissions_.front();
-      if (is_logged_in() && sent_operations_.size() < max_action_window) {
+      if (is_logged_in() && !submission.operation) {
+        submission.id.set_value(0);
+      } else if (is_logged_in() && sent_operations_.size() < max_action_window) {
         try {
-          submission.id.set_value(send_operation(std::move(submission.operation)));
+          submission.id.set_value(send_operation(*std::move(submission.operation)));
         } catch (const ApiError&) {
           submission.id.set_exception(std::current_exception());
         }
@@ -206,6 +209,12 @@ class ActionSender::Implementation final : public Process, private ClientObserve
     if (event.type == ConnectionEvent::Type::logged_in) {
       session_error_.clear();
       drop_foreign_commands();
+      // With a backlog, the world has every earlier action, and the history may have finished a
+      // later one.
+      if (!has_backlog_) {
+        log_.roll_back_lost_operations(client_->get_character(),
+                                       client_->export_actions().first_sequence);
+      }
     }
     if (event.type != ConnectionEvent::Type::session_ended) return;
     session_error_ = fmt::format("{}: {}", get_reason_name(event.end_reason), event.detail);
@@ -223,6 +232,7 @@ class ActionSender::Implementation final : public Process, private ClientObserve
   net::EventLoop loop_;
   net::Host& host_;
   std::optional<Client> client_;
+  bool has_backlog_ = false;  // At the start of `client_`.
   Instant next_login_time_;
   std::string session_error_;
   std::set<std::string> dial_errors_;             // Since submissions_ was last empty.
@@ -240,6 +250,12 @@ ActionSender::ActionSender(std::vector<std::string> gateway_addresses,
 ActionSender::~ActionSender() = default;
 
 std::int64_t ActionSender::submit_operation(Operation operation, Instant deadline) {
+  return await_submission(std::move(operation), deadline);
+}
+
+void ActionSender::await_login(Instant deadline) { await_submission(std::nullopt, deadline); }
+
+std::int64_t ActionSender::await_submission(std::optional<Operation> operation, Instant deadline) {
   const auto submission = std::make_shared<Submission>(Submission{std::move(operation), deadline});
   std::future<std::int64_t> id = submission->id.get_future();
   implementation_->loop_.post([sender = implementation_.get(), submission] {

@@ -21,6 +21,9 @@ class ActionSender {
   // Saves and sends `operation`, and returns its id; or returns the id of the operation that has
   // its idempotency key. Throws ApiError, with nothing saved, if it is not sent by `deadline`.
   [[nodiscard]] std::int64_t submit_operation(Operation operation, Instant deadline);
+  // A login rolls back the operations that a forced recovery has lost. Throws like
+  // submit_operation.
+  void await_login(Instant deadline);
   // Returns the number of sent actions without a result, of at most max_action_window.
   [[nodiscard]] std::size_t get_in_flight_count() const;
   // Rethrows the error that has stopped the thread, if any.
@@ -28,6 +31,9 @@ class ActionSender {
 
  private:
   class Implementation;
+
+  std::int64_t await_submission(std::optional<Operation> operation, Instant deadline);
+
   std::unique_ptr<Implementation> implementation_;
 };
 

@@ -207,6 +207,14 @@ void CityReader::await_object_shard(ObjectId id, Instant deadline,
   }
 }
 
+bool CityReader::has_applied_action(ObjectId actor, std::uint64_t action_sequence) const {
+  bool is_applied = false;
+  service_->read_present_state([&](const history::CityState& state) {
+    is_applied = state.get_last_action_sequence(actor) >= action_sequence;
+  });
+  return is_applied;
+}
+
 void CityReader::expect_action(ObjectId actor, std::uint64_t action_sequence) const {
   action_barrier_.add_condition([=](const history::CityState& state) {
     return state.get_last_action_sequence(actor) >= action_sequence;

@@ -71,6 +71,7 @@ class CityReader {
   // gateways. Throws ApiError at `deadline`.
   void await_object_shard(ObjectId id, Instant deadline,
                           const std::function<bool(ShardId)>& probe_shard) const;
+  [[nodiscard]] bool has_applied_action(ObjectId actor, std::uint64_t action_sequence) const;
   // Makes get_object wait until the state has that action, whose result the caller reports.
   void expect_action(ObjectId actor, std::uint64_t action_sequence) const;
   // Makes await_object_shard wait for `index`, at which the caller reports that `shard` has no

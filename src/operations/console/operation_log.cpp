@@ -103,6 +103,16 @@ void OperationLog::finish_operation(std::int64_t id, const std::string& result,
   result_condition_.notify_all();
 }
 
+void OperationLog::roll_back_lost_operations(ObjectId actor, std::uint64_t next_sequence) {
+  const std::lock_guard lock(mutex_);
+  database_
+      .prepare(
+          "UPDATE operations SET result = 'ROLLED_BACK', idempotency_key = NULL, detail = NULL, "
+          "object = NULL WHERE actor != 0 AND (actor != ? OR action_sequence >= ?) AND "
+          "result NOT IN ('ROLLED_BACK', 'UNKNOWN')")
+      .run(actor, next_sequence);
+}
+
 std::optional<Operation> OperationLog::find_by_key(const std::string& staff_name,
                                                    const std::string& idempotency_key) {
   const std::lock_guard lock(mutex_);

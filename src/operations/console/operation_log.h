@@ -67,6 +67,10 @@ class OperationLog {
   void finish_operation(std::int64_t id, const std::string& result, const std::string& detail = {},
                         ObjectId object = {});
 
+  // For a world whose service character is `actor`, and has applied no sequence from next_sequence
+  // on. Marks the finished operations that it lacks as a restore does, which frees their keys.
+  void roll_back_lost_operations(ObjectId actor, std::uint64_t next_sequence);
+
   [[nodiscard]] std::optional<Operation> find_by_key(const std::string& staff_name,
                                                      const std::string& idempotency_key);
   // Compares the staff name, the command and the arguments.

@@ -279,7 +279,9 @@ void Indexer::write_entries(ShardId shard, const proto::Record& record, const Ap
   write_keys(record, state.authority);
   const auto write_entry = [&](Entry entry) {
     entry.shard = shard;
-    entry.log_id = state.log_id;
+    // The records after a forced recovery reuse the indexes of lost ones, and need other ids.
+    const auto& recoveries = state.authority.get_metadata().lineage.recoveries();
+    entry.log_id = state.log_id ^ (recoveries.empty() ? 0 : recoveries.rbegin()->term());
     entry.log_index = state.get_index();
     entry.time_us = record.wall_time_us();
     write_entry_ ? write_entry_(entry) : add_entry(entry);
