@@ -18,7 +18,7 @@ await sleep(3000);
 
 await forceRecovery(cluster, 1, IS_CONTROL, () => deleteCharacter(options, id));
 const hasGap = (await requireCommand("status", cluster.directory)).includes("Gap");
-await requireOk(bob.actions.remotePay(id, 100));
+if (!hasGap) await requireOk(bob.actions.remotePay(id, 100)); // A fenced shard takes no payment.
 await sleep(3000);
 const isReturned = await pollCondition(() => bob.privateState.balance === 500, 20_000);
 const login = await awaitLogin(cluster.startClient("ada", { character: id }));

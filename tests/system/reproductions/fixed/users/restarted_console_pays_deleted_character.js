@@ -11,7 +11,7 @@ const [firstClient, ...bystanders] = await cluster.connectClients("ada", "bob", 
 const firstId = firstClient.self.id;
 await firstClient.logout();
 // The console replays these 24 MB from its last checkpoint, which is up to 64 MiB old.
-await Promise.all(bystanders.flatMap((client) => Array.from({ length: 800 }, () => callAction(client, "ping", randomBytes(5000).toString("hex")))));
+await Promise.all(bystanders.flatMap((client) => Array.from({ length: 1000 }, () => callAction(client, "ping", randomBytes(4000).toString("hex")))));
 await createCharacter(options, "Second");
 await deleteCharacter(options, firstId);
 await sleep(1000);
