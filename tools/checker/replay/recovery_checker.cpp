@@ -43,8 +43,13 @@ void RecoveryChecker::apply_observations(const proto::DumpEntry& entry) {
   if (entry.verdict() != proto::VERDICT_ACCEPTED) return;
   for (const proto::ObserveShard& observation : entry.record().session_record().observations()) {
     constexpr std::uint64_t recovery_step = 1'000'000;
-    if (observation.term() / recovery_step <
-        state_.shard->fence_terms[ShardId{observation.shard()}] / recovery_step) {
+    const ShardId shard{observation.shard()};
+    const std::uint64_t saved_term = state_.shard->observed_terms[shard];
+    const bool is_repeated = observation.term() <= saved_term &&
+                             observation.term() / recovery_step == saved_term / recovery_step &&
+                             observation.index() <= state_.shard->observed_indexes[shard];
+    if (!is_repeated &&
+        observation.term() / recovery_step < state_.shard->fence_terms[shard] / recovery_step) {
       state_.report({crash_survival}, "term {} of shard {} is observed after its fence",
                     observation.term(), observation.shard());
     }
