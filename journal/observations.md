@@ -22,6 +22,8 @@ One function classifies every type of `ShardMessage`, and the compiler asks for 
   transaction under the next one. So nodes repeat the observations in their own records.
 - **Dependencies must not grow after the `FenceShard`.** A node's record can arrive at any time, so the log rejects one with
   an observation from before the recovery. Nodes learn of the fence, so that a stale ticket can't close session after session.
+- **A repetition is no growth.** The first rule rejected every observation from before the fence. Nodes mostly repeat what
+  their leader has saved, so 5 of 120 seeds of `RandomRecoveryTest` closed a session without need.
 - **Transfers save only the term.** Within one term a survivor is a prefix, so the sequences are exact. The sender's index
   would be later than the seal.
 - **A leader's first record depends on nothing.** A node observes a neighbour's term as soon as it reads its feed. If that

@@ -77,9 +77,13 @@ void RecoveryApplier::observe_shard(const proto::ObserveShard& record) {
 void RecoveryApplier::check_observations(const proto::SessionRecord& record) const {
   for (const proto::ObserveShard& observation : record.observations()) {
     check_other_shard(*metadata_.definition, observation.shard());
-    const std::uint64_t fence_term =
-        metadata_.transfers.get_sequences(ShardId{observation.shard()}).fence_term();
-    if (!has_recovery_between(observation.term(), fence_term)) continue;
+    const proto::ShardSequences& saved =
+        metadata_.transfers.get_sequences(ShardId{observation.shard()});
+    // A node mostly repeats what its leader has saved. After the recovery, indexes are reused.
+    const bool is_saved = !has_recovery_between(observation.term(), saved.observed_term()) &&
+                          observation.term() <= saved.observed_term() &&
+                          observation.index() <= saved.observed_index();
+    if (is_saved || !has_recovery_between(observation.term(), saved.fence_term())) continue;
     throw_rejection(proto::VERDICT_STALE_OBSERVATION,
                     "the node has read shard {} in term {}, before its forced recovery",
                     observation.shard(), observation.term());

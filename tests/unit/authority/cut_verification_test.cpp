@@ -103,6 +103,7 @@ TEST_F(CutVerificationTest, NodeAddsNoDependencyAfterTheFence) {
   };
   EXPECT_EQ(apply_observation(5), proto::VERDICT_ACCEPTED);
   shards[0].apply_text("fence_shard { shard: 1 recovery_ids: 1 term: 1000006 }");
+  EXPECT_EQ(apply_observation(5), proto::VERDICT_ACCEPTED);
   EXPECT_EQ(apply_observation(6), proto::VERDICT_STALE_OBSERVATION);
   EXPECT_EQ(get_observed_term(), 5U);
 

@@ -441,9 +441,9 @@ TEST_F(ForcedRecoveryTest, KnownDefectRepairDuplicatesALostLocalPaymentThatCross
 }
 
 TEST_F(ForcedRecoveryTest, SequencesThatRelease040SkippedAreNoGap) {
-  std::vector<proto::ShardState> states;
+  std::vector<proto::ShardState> states(shard_count);
   for (std::uint32_t shard = 0; shard < shard_count; ++shard)
-    states.push_back(find_authority(shard)->take_snapshot().to_proto());
+    states[shard] = find_authority(shard)->take_snapshot().to_proto();
   proto::ShardSequences& sequences = *states[0].add_shard_sequences();
   sequences.set_shard(1);
   sequences.set_last_forwarded(std::uint64_t{1} << 32U);
