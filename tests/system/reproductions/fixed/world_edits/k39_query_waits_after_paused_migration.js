@@ -1,5 +1,6 @@
 // The replicas of district 1 are paused for 6 s while its records of an indexed type migrate. A query then waits over 5 s beyond
 // the end of the pause, although the rest of the migration takes under 1 s. --control omits the pause.
+// Takes about 120 s.
 import { Cluster, IS_CONTROL, awaitResultCode, callAction, expectAtMost, expectEqual, makeWorldFile, sleep, teleportPlayer } from "../../harness/index.js";
 
 const makeTables = (version) =>
