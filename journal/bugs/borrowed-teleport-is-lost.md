@@ -16,7 +16,8 @@ venues then took 71 ms each instead of under 40, and three tests of backlogs fai
 
 **Regression.** An independent model tester of this fix found that a rollback kept the record of a teleport. A handler that
 teleported a borrowed player and then refused moved it back to the lent position. A rollback now removes the record
-(`refused_teleport_moves_borrowed_player.js`).
+(`refused_teleport_moves_borrowed_player.js`). The counts of 300 members with 7.5 kB each also exceeded the limit of a
+transaction, so a group with over 256 KiB of server state takes the stopped loan (`large_group_teleport_exceeds_limit.js`).
 
 **Tests.** `borrowed_teleport_is_lost.js` and `borrowed_route_is_lost.js` in `tests/system/reproductions/fixed/districts/`.
 The second one passed without the fix while one player sent both actions, probably because the loan returned between them.

@@ -13,6 +13,7 @@ namespace {
 
 // Leaves room in the restore for the poses of the largest group.
 constexpr std::size_t max_merged_byte_count = max_transaction_byte_count / 2;
+constexpr std::size_t max_counted_byte_count = max_transaction_byte_count / 8;
 
 void set_pending_link(Transaction& transaction, ObjectId first, ObjectId second, bool is_pending) {
   for (const auto& [id, other] : {std::pair{first, second}, std::pair{second, first}}) {
@@ -42,9 +43,23 @@ Object get_lent_root(const proto::Loan& loan, ObjectId id) {
 
 // The restore finds the borrower's changes by comparing with `lent`. It would miss an assignment of
 // the lent location or route, although the lender may have changed that value meanwhile.
-bool has_assigned_lent_location(const Transaction& transaction, const Object& lent,
-                                const Object& borrowed) {
-  return transaction.has_teleported(lent.id) && is_same_location(borrowed.pose, lent.pose);
+std::vector<Object> collect_roots_teleported_to_lent_locations(const Transaction& transaction,
+                                                               const proto::Loan& loan) {
+  std::vector<Object> roots;
+  for (const proto::Object& copy : loan.roots()) {
+    const Object* root = transaction.get_store().find(ObjectId{copy.id()});
+    if (root != nullptr && transaction.has_teleported(root->id) &&
+        is_same_location(root->pose, get_lent_root(loan, root->id).pose))
+      roots.push_back(*root);
+  }
+  return roots;
+}
+
+// A count rewrites the whole server section.
+bool can_count_teleports(std::span<const Object> roots) {
+  std::size_t byte_count = 0;
+  for (const Object& root : roots) byte_count += root.data->server_state().size();
+  return byte_count <= max_counted_byte_count;
 }
 
 bool has_assigned_lent_route(const Transaction& transaction, const Object& lent,
@@ -113,6 +128,9 @@ bool is_stopped_by_loan(const proto::ObjectData& data) {
 }
 
 bool depends_on_lent_poses(const Transaction& transaction, const proto::Loan& loan) {
+  const std::vector<Object> unmoved_roots =
+      collect_roots_teleported_to_lent_locations(transaction, loan);
+  if (!can_count_teleports(unmoved_roots)) return true;
   HashSet<ObjectId> linked_ids;
   for (const proto::Operation& operation : transaction.get_record().operations()) {
     if (!operation.has_link()) continue;
@@ -122,7 +140,7 @@ bool depends_on_lent_poses(const Transaction& transaction, const proto::Loan& lo
   bool is_linked = false;
   bool keeps_lent_location = false;
   bool is_pose_read = false;
-  bool is_teleported = false;
+  bool is_teleported = !unmoved_roots.empty();
   for (const proto::Object& copy : loan.roots()) {
     const ObjectId id{copy.id()};
     if (transaction.has_read_pose(id)) is_pose_read = true;
@@ -130,7 +148,6 @@ bool depends_on_lent_poses(const Transaction& transaction, const proto::Loan& lo
     if (root == nullptr) continue;
     const Object lent = get_lent_root(loan, id);
     if (has_assigned_lent_route(transaction, lent, *root)) return true;
-    if (has_assigned_lent_location(transaction, lent, *root)) is_teleported = true;
     if (has_new_path(*root, copy)) return true;
     if (linked_ids.contains(id)) is_linked = true;
     if (is_same_location(root->pose, lent.pose)) keeps_lent_location = true;
@@ -140,14 +157,12 @@ bool depends_on_lent_poses(const Transaction& transaction, const proto::Loan& lo
 }
 
 void count_teleports_to_lent_locations(Transaction& transaction, const proto::Loan& loan) {
-  for (const proto::Object& copy : loan.roots()) {
-    const ObjectId id{copy.id()};
-    const Object* root = transaction.get_store().find(id);
-    if (root == nullptr || !has_assigned_lent_location(transaction, get_lent_root(loan, id), *root))
-      continue;
-    proto::ServerState state = get_server_state(*root->data);
+  const std::vector<Object> roots = collect_roots_teleported_to_lent_locations(transaction, loan);
+  if (!can_count_teleports(roots)) return;  // The loan is a stopped one.
+  for (const Object& root : roots) {
+    proto::ServerState state = get_server_state(*root.data);
     state.set_loan_teleport_count(state.loan_teleport_count() + 1);
-    transaction.set_state(id, state);
+    transaction.set_state(root.id, state);
   }
 }
 
