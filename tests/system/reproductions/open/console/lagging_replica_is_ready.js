@@ -48,7 +48,7 @@ const followerName = cluster.listReplicaNames(0).find((name) => name !== leaderN
 if (!IS_CONTROL) throttledName = followerName;
 for (const client of clients) {
   (async () => {
-    for (let count = 0; count < 400; ++count) await Promise.all([callAction(client, "ping", randomBytes(7000).toString("hex")), sleep(110)]);
+    for (let count = 0; count < 400; ++count) await Promise.all([...[1, 2].map(() => callAction(client, "ping", randomBytes(3500).toString("hex"))), sleep(110)]);
   })();
 }
 await sleep(10_000);
