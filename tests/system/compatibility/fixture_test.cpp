@@ -263,6 +263,11 @@ TEST_P(OperationsFixtureTest, BackupRestoresTheRecordedStateAndHistory) {
     EXPECT_GT(actual.last_session(), last_state.last_session());
     actual.set_last_counter(expected.last_counter());
     actual.set_last_session(expected.last_session());
+    // The new log's terms start again.
+    if (expected.has_lineage()) {
+      EXPECT_EQ(actual.lineage().leader_term(), 1U);
+      actual.mutable_lineage()->set_leader_term(expected.lineage().leader_term());
+    }
     // Earlier releases listed the messages by id.
     if (GetParam() < "0.4.0")
       std::ranges::sort(*actual.mutable_messages(), {}, &proto::Message::id);
