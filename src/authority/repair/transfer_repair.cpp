@@ -119,6 +119,15 @@ Arrivals TransferRepair::collect_lost_imports(std::vector<std::string>& repairs)
           paid_message_ids_.insert(id);
           continue;
         }
+        // The kept copy of a target that has left since may have consumed it.
+        if (!forwarded.message().has_loan() &&
+            lost_sendings_[to_number(destination)].root_epochs.contains(
+                forwarded.message().target())) {
+          repairs.push_back(
+              fmt::format("the {} is lost unless its target had it before it left shard {}",
+                          describe_message(forwarded.message()), to_number(destination)));
+          continue;
+        }
         arrivals.messages.push_back(forwarded);
         repairs.push_back(fmt::format("shard {} gets the {} again", to_number(destination),
                                       describe_message(forwarded.message())));

@@ -31,8 +31,8 @@ void restart_terms(proto::ShardState& state) {
     sequences.clear_observed_term();
     sequences.clear_fence_term();
   }
-  // The new log's first forced recovery must be recognized.
-  if (!has_recovery_between(0, state.lineage().leader_term())) return;
+  // Until the new log's first record, other shards observe this term.
+  if (state.lineage().leader_term() == 0) return;
   state.mutable_lineage()->set_leader_term(1);
   for (proto::LogLineage::Recovery& recovery : *state.mutable_lineage()->mutable_recoveries())
     recovery.clear_term();

@@ -57,11 +57,7 @@ proto::IndexPage ShardReader::read_entries(const proto::IndexQuery& query,
   keys.visit_keys(query.start_key(), query.end_key(), query.is_descending(),
                   [&](const std::string& key) {
                     const Object& object = authority_.get_store().get(read_key_id(key));
-                    if (query.has_schema() &&
-                        (is_service_character(*object.data) ||
-                         (query.awaits_creation() && !read_is_initialized(*object.data)))) {
-                      return true;
-                    }
+                    if (query.has_schema() && is_service_character(*object.data)) return true;
                     return builder.add_entry([&] { return make_index_entry(query, key, object); });
                   });
   return builder.take_page();

@@ -92,7 +92,9 @@ void OperationLog::erase_personal_data(const std::set<ObjectId>& characters,
     update.run(operation.arguments, history::Blob{operation.action.SerializeAsString()},
                operation.detail, operation.id);
   }
-  if (!database_.discard_deleted_bytes())
+  // Unlike discard_deleted_bytes, VACUUM excludes the other writers, such as `staff revoke`.
+  database_.execute("PRAGMA temp_store = MEMORY; VACUUM");
+  if (database_.query_integer("PRAGMA wal_checkpoint(TRUNCATE)") != 0)
     throw std::runtime_error("a reader of console.sqlite keeps its write-ahead log in use");
 }
 

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "monitoring/metrics_server.h"
+#include "operations/history/database/schema.h"
 #include "operations/history/database/time_text.h"
 #include "operations/history/follower/follower_process.h"
 #include "operations/history/service/indexer.h"
@@ -372,13 +373,17 @@ ServiceStatus HistoryService::get_status() const {
 void HistoryService::start_erasures(const ErasureList& additions) const {
   Implementation& service = *implementation_;
   ErasureList list;
+  Database database = open_for_reading(get_database_file(service.options_.directory));
   read_state([&](const CityState& state) {
     const ShardMetadata& metadata = state.get_shards().at(0).authority.get_metadata();
     const CityStart city = get_city_start(metadata.leader_starts);
-    // The registration has the time of the leader's clock, which may be ahead of the local one.
+    // The registration has the time of the leader's clock, which may be ahead of the local one,
+    // and may have been set back since.
     for (const auto& [character, time_us] : additions) {
+      const std::int64_t registration_time_us = database.query_integer(fmt::format(
+          "SELECT coalesce(max(time_us), 0) FROM keys WHERE object = {}", to_number(character.id)));
       list[{character.id, character.account_checksum, city.is_exact ? city.time_us : 0}] =
-          std::max(time_us, metadata.lineage.last_record().wall_time_us());
+          std::max({time_us, registration_time_us, metadata.lineage.last_record().wall_time_us()});
     }
   });
   extend_erasure_list(service.options_.erasure_file, list);
