@@ -10,4 +10,4 @@ it needs no space in the temporary directory.
 
 **Test.** `tests/system/reproductions/fixed/erasure/erasure_undoes_revocation.js`.
 
-**Cost.** An erasure needs memory of the staff log's size, and waits for a reader of `console.sqlite` as in 0.5.0.
+**Cost.** An erasure needs memory of the staff log's size.

@@ -68,6 +68,21 @@ class OperationRedactor {
   std::map<std::uint32_t, std::int64_t> times_us_;  // By account checksum.
 };
 
+// Unlike discard_deleted_bytes, VACUUM excludes the other writers, such as `staff revoke`. Returns
+// false if a reader still uses the write-ahead log.
+bool vacuum_database(history::Database& database) {
+  const auto truncate_log = [&] {
+    const std::int64_t timeout_ms = database.query_integer("PRAGMA busy_timeout");
+    database.execute("PRAGMA busy_timeout = 250");
+    const bool is_truncated = database.query_integer("PRAGMA wal_checkpoint(TRUNCATE)") == 0;
+    database.execute("PRAGMA busy_timeout = " + std::to_string(timeout_ms));
+    return is_truncated;
+  };
+  if (!truncate_log()) return false;
+  database.execute("PRAGMA temp_store = MEMORY; VACUUM");
+  return truncate_log();
+}
+
 }  // namespace
 
 void OperationLog::erase_personal_data(const std::set<ObjectId>& characters,
@@ -92,9 +107,7 @@ void OperationLog::erase_personal_data(const std::set<ObjectId>& characters,
     update.run(operation.arguments, history::Blob{operation.action.SerializeAsString()},
                operation.detail, operation.id);
   }
-  // Unlike discard_deleted_bytes, VACUUM excludes the other writers, such as `staff revoke`.
-  database_.execute("PRAGMA temp_store = MEMORY; VACUUM");
-  if (database_.query_integer("PRAGMA wal_checkpoint(TRUNCATE)") != 0)
+  if (!vacuum_database(database_))
     throw std::runtime_error("a reader of console.sqlite keeps its write-ahead log in use");
 }
 
