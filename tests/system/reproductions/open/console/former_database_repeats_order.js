@@ -1,0 +1,36 @@
+// console.sqlite is lost, the console starts a new one, and an order is applied. Then the operator puts a copy of the lost
+// database back. The console looks for other databases only until its own first action, so it reports no problem, and the
+// repeated order mints again. --control takes the copy from the new database, before the order.
+import assert from "node:assert/strict";
+import fs from "node:fs";
+import { Cluster, IS_CONTROL, expectEqual, requireCommand, waitUntil } from "../../harness/index.js";
+
+const cluster = await Cluster.start({ hasConsole: true });
+const client = await cluster.connectClient("ada");
+const paths = ["", "-wal", "-shm"].map((suffix) => `${cluster.directory}/console/console.sqlite${suffix}`);
+const removeDatabase = () => paths.forEach((path) => fs.rmSync(path, { force: true }));
+const readDatabase = () => paths.filter(fs.existsSync).map((path) => [path, fs.readFileSync(path)]);
+async function sendOrder(key) {
+  await waitUntil("the order has its result, or is refused for a gap", async () => {
+    const { status, body } = await cluster.callApi("mint", { account: "ada", amount: 100, reason: key }, { "Idempotency-Key": key });
+    return [200, 409].includes(status) || /acknowledge/.test(body.error);
+  });
+  await cluster.waitForHistory(client);
+  return client.privateState.balance;
+}
+assert.equal(await sendOrder("order-1"), 600);
+let copy;
+await cluster.restartConsole(() => {
+  copy = readDatabase();
+  removeDatabase();
+});
+const gapId = await waitUntil("the console reports the gap", async () => JSON.stringify((await cluster.requireApi("status")).problems).match(/acknowledge (\d+)/)?.[1]);
+await requireCommand("staff", "acknowledge", gapId, cluster.directory);
+if (IS_CONTROL) await cluster.restartConsole(() => (copy = readDatabase()));
+assert.equal(await sendOrder("order-2"), 700);
+await cluster.restartConsole(() => {
+  removeDatabase();
+  for (const [path, bytes] of copy) fs.writeFileSync(path, bytes, { mode: 0o600 });
+});
+console.log("problems:", (await cluster.requireApi("status")).problems);
+expectEqual("the balance after the repetition of order-2", await sendOrder("order-2"), 700);
