@@ -72,4 +72,12 @@ std::vector<MessageTable::QueuedMessage> MessageTable::collect_queue(ObjectId ta
   return queue;
 }
 
+const MessageTable::QueuedMessage* MessageTable::find_next_message(
+    ObjectId target, std::size_t priority_index, std::uint64_t arrival_number) const {
+  const std::uint64_t first_position = priority_index * position_count_per_priority;
+  const auto entry = queues_.upper_bound({target, first_position + arrival_number});
+  const QueueKey end_key{target, first_position + position_count_per_priority};
+  return entry != queues_.end() && entry->first < end_key ? &entry->second : nullptr;
+}
+
 }  // namespace nimbara

@@ -71,6 +71,9 @@ class MessageTable {
   // Returns the first `max_count` messages of the target's queue.
   [[nodiscard]] std::vector<QueuedMessage> collect_queue(ObjectId target,
                                                          std::size_t max_count = SIZE_MAX) const;
+  // Returns the target's first message of that priority with a higher arrival number, or nullptr.
+  [[nodiscard]] const QueuedMessage* find_next_message(ObjectId target, std::size_t priority_index,
+                                                       std::uint64_t arrival_number) const;
 
  private:
   using QueueKey = std::pair<ObjectId, std::uint64_t>;  // The target and the position.

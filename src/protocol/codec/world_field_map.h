@@ -14,6 +14,9 @@ inline constexpr std::size_t max_world_field_byte_count = 1'024;
 
 // A reservation covers this many versions.
 inline constexpr std::uint64_t world_field_version_step = std::uint64_t{1} << 24U;
+// Reserved versions exceed it. Those before rules version 6 are world times, and reach it only
+// after 4 years.
+inline constexpr std::uint64_t min_world_field_reservation = std::uint64_t{1} << 47U;
 // A forced recovery skips this many, which is more than its lost records can have reserved.
 inline constexpr std::uint64_t world_field_epoch_step = std::uint64_t{1} << 48U;
 
