@@ -71,8 +71,9 @@ enum nimbara_event_type {
   NIMBARA_EVENT_CORRECTION = 12,
   /* text: all world fields, a Value.Table, at the login and on each change. */
   NIMBARA_EVENT_WORLD_FIELDS = 13,
-  NIMBARA_EVENT_QUEUE = 20,     /* code: the position, from 1; sequence: the queue's length. */
-  NIMBARA_EVENT_CHARACTERS = 21 /* object: the created one; text: a CharacterList. */
+  NIMBARA_EVENT_QUEUE = 20,        /* code: the position, from 1; sequence: the queue's length. */
+  NIMBARA_EVENT_CHARACTERS = 21,   /* object: the created one; text: a CharacterList. */
+  NIMBARA_EVENT_LOGIN_WAITING = 22 /* text: why the user's other session can't end yet. */
 };
 
 typedef struct nimbara_event {

@@ -156,6 +156,8 @@ void UpdateCollector::handle_connection_event(const ConnectionEvent& event) {
   if (event.type == Type::logged_in)
     add_event({.type = NIMBARA_EVENT_LOGGED_IN}, "", event.address);
   if (event.type == Type::switched) add_event({.type = NIMBARA_EVENT_SWITCHED}, "", event.address);
+  if (event.type == Type::login_waiting)
+    add_event({.type = NIMBARA_EVENT_LOGIN_WAITING}, event.detail);
   if (event.type == Type::session_ended) {
     add_event({.type = NIMBARA_EVENT_SESSION_ENDED}, event.detail,
               get_reason_name(event.end_reason));

@@ -253,7 +253,8 @@ class Client::Session final : private sdk::GatewayPair::Listener {
     const bool is_login = state_ == State::logging_in;
     sdk::ViewChanges changes;
     std::optional<std::string> error = view_.apply_frame(frame, changes);
-    if (!error && is_login) error = accept_login(frame);
+    std::vector<proto::ActionResult> dropped_results;
+    if (!error && is_login) error = accept_login(frame, dropped_results);
     if (error) {
       end_session(SessionEndReason::protocol_error, *error);
       return;
@@ -293,17 +294,26 @@ class Client::Session final : private sdk::GatewayPair::Listener {
     if (has_inspection_changed) observer_.handle_inspection(inspection_);
     if (frame.has_event_gap()) observer_.handle_event_gap();
     for (const auto& event : frame.events()) observer_.handle_game_event(make_game_event(event));
+    for (const proto::ActionResult& result : dropped_results) observer_.handle_result(result);
     for (const proto::ActionResult* result : results) observer_.handle_result(*result);
   }
 
-  [[nodiscard]] std::optional<std::string> accept_login(const proto::Frame& frame) {
+  [[nodiscard]] std::optional<std::string> accept_login(
+      const proto::Frame& frame, std::vector<proto::ActionResult>& dropped_results) {
     if (frame.welcome().character() == 0) return "the first frame has no welcome with a character";
     const proto::Frame::Welcome& welcome = frame.welcome();
     const std::uint64_t next_sequence = welcome.last_action_sequence() + 1;
     if (actions_.empty()) first_sequence_ = next_sequence;
-    if (first_sequence_ == 0 || first_sequence_ > next_sequence) {
-      return fmt::format("backlog.first_sequence is {}, but the character's next sequence is {}",
-                         first_sequence_, next_sequence);
+    if (first_sequence_ == 0) return "backlog.first_sequence is 0, but sequences start at 1";
+    // The city has lost earlier actions, on which those of the backlog may depend.
+    if (first_sequence_ > next_sequence) {
+      for (std::size_t index = 0; index < actions_.size(); ++index) {
+        proto::ActionResult& result = dropped_results.emplace_back();
+        result.set_sequence(first_sequence_ + index);
+        result.set_code(proto::RESULT_UNAVAILABLE);
+      }
+      actions_.clear();
+      first_sequence_ = next_sequence;
     }
     state_ = State::logged_in;
     character_ = ObjectId{welcome.character()};
@@ -527,6 +537,7 @@ void Client::inspect(ObjectId holder) {
 
 void Client::logout() {
   if (!is_logged_in()) {
+    session_->send_logout(/*is_immediate=*/true);
     session_->end_session(SessionEndReason::logged_out, "the login was cancelled");
   } else if (!session_->logout_deadline_) {
     session_->logout_deadline_ = session_->environment_.get_time() + logout_timeout;

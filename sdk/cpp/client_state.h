@@ -144,6 +144,7 @@ struct ConnectionEvent {
     standby_closed,  // Only for a standby that was ready.
     standby_ready,
     session_ended,
+    login_waiting,  // For the end of the user's other session; `detail` has the cause.
   };
   Type type = Type::logged_in;
   std::string address;  // The address of the gateway; may be empty for session_ended.

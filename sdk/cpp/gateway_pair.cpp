@@ -1,5 +1,7 @@
 #include "gateway_pair.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "protocol/codec/client_rows.h"
@@ -183,6 +185,7 @@ void GatewayPair::handle_active_message(GatewayConnection& active, std::string_v
   } else if (message.has_heartbeat() && !proof_) {
     active.send_ping(shard_);  // A login that replaces another one waits for an acknowledgement.
     if (message.heartbeat().has_queue()) handle_queue_status(message.heartbeat().queue());
+    handle_awaited_character(ObjectId{message.heartbeat().awaited_character()});
   } else if (message.has_characters()) {
     listener_.handle_characters(message.characters());
   } else if (message.has_redundancy_offer()) {
@@ -264,6 +267,15 @@ void GatewayPair::handle_queue_status(const proto::QueueStatus& status) {
                                  previous->length() != status.length())) {
     listener_.handle_queue_position(status.position(), status.length());
   }
+}
+
+void GatewayPair::handle_awaited_character(ObjectId character) {
+  if (std::exchange(awaited_character_, character) == character || character == ObjectId{}) return;
+  listener_.handle_event(
+      {.type = ConnectionEvent::Type::login_waiting,
+       .address = get_active_address(),
+       .detail = fmt::format("character {} is still online in a district that does not answer",
+                             to_number(character))});
 }
 
 void GatewayPair::handle_close(const Close& close) {

@@ -71,6 +71,7 @@ class GatewayPair {
   void handle_candidate_message(GatewayConnection& candidate, std::string_view bytes);
   void handle_advice(const proto::FromGateway::Advice& advice);
   void handle_queue_status(const proto::QueueStatus& status);
+  void handle_awaited_character(ObjectId character);
   void handle_close(const proto::FromGateway::Close& close);
   void record_switch(SwitchCause cause);
   void swap_connections(SwitchCause cause);
@@ -117,6 +118,7 @@ class GatewayPair {
   std::uint64_t received_byte_count_ = 0;
   TokenSource tokens_{options_};
   std::unique_ptr<proto::QueueStatus> queue_status_;  // The latest one.
+  ObjectId awaited_character_{};                      // As in the latest heartbeat.
 };
 
 }  // namespace nimbara::sdk

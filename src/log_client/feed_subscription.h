@@ -69,6 +69,8 @@ class FeedSubscription {
   [[nodiscard]] std::span<const FeedSlice> get_slices() const { return slices_.get_slices(); }
   [[nodiscard]] std::span<const PoseRow> get_poses() const { return poses_; }
   [[nodiscard]] LogIndex get_index() const { return index_; }
+  // Returns the world time of the latest record at get_index, or 0 if it is unknown.
+  [[nodiscard]] std::int64_t get_world_time_us() const { return world_time_us_.value_or(0); }
   // Returns the term of the leader at the latest resubscribe.
   [[nodiscard]] Term get_term() const { return term_; }
   // Returns whether the shard had imported the group that `source` sealed with `sequence`, at

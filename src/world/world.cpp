@@ -7,6 +7,7 @@
 #include "core/toml_document.h"
 #include "game/transaction/constants.h"
 #include "game/transaction/content.h"
+#include "protocol/codec/player_limits.h"
 #include "protocol/codec/world_field_map.h"
 #include "world/object_reader.h"
 #include "world/saved_file.h"
@@ -26,10 +27,9 @@ constexpr std::size_t max_world_name_byte_count = 128;
 constexpr std::size_t max_level_path_byte_count = 1'024;
 
 void read_player_limits(Section& section, proto::PlayerLimits& limits) {
-  constexpr std::int64_t max_character_count = 16;
   limits.set_max_player_count(section.read_integer("max_player_count", {1, 1'000'000}).value_or(0));
   limits.set_max_character_count(
-      section.read_integer("max_character_count", {1, max_character_count}).value_or(1));
+      section.read_integer("max_character_count", {1, max_user_character_count}).value_or(1));
   limits.set_max_online_character_count(
       section.read_integer("max_online_character_count", {1, limits.max_character_count()})
           .value_or(1));

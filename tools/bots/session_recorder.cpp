@@ -22,6 +22,7 @@ std::optional<ConnectionEventType> to_history_type(nimbara::ConnectionEvent::Typ
     case Type::session_ended:
       return ConnectionEventType::session_ended;
     case Type::standby_ready:
+    case Type::login_waiting:
       break;
   }
   return std::nullopt;

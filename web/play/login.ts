@@ -48,9 +48,11 @@ function chooseCharacter(guest: ConnectionOptions, { characters, maxCharacterCou
 export async function startLogin(): Promise<Client> {
   const guest = await requestLauncher<ConnectionOptions>("POST", "guest", { name: getGuestName() });
   const list = await listCharacters(guest);
-  return new Client({
+  const client = new Client({
     ...guest,
     character: list.maxCharacterCount > 1 || list.characters.length > 1 ? await chooseCharacter(guest, list) : undefined,
     onQueue: ({ position, length }) => setText("notice", `The city is full. You are number ${position} of ${length} in the queue.`),
   });
+  client.on("connection", ({ type, detail }) => type === "login_waiting" && setText("notice", `The login waits: ${detail}.`));
+  return client;
 }

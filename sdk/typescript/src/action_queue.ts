@@ -74,14 +74,19 @@ export class ActionQueue {
     return this.#actions.length <= WINDOW_SIZE;
   }
 
-  /** Throws if the backlog does not continue the character's sequence. */
-  acceptLogin(lastSequence: number): void {
+  /** Drops the backlog if the city has lost earlier actions, on which it may depend. Returns its results then. */
+  acceptLogin(lastSequence: number): ActionResult[] {
     if (this.#actions.length === 0) this.#firstSequence = lastSequence + 1;
-    if (this.#firstSequence < 1 || this.#firstSequence > lastSequence + 1) {
-      throw new Error(
-        `backlog.firstSequence is ${this.#firstSequence}, but the next sequence is ${lastSequence + 1}`,
-      );
-    }
+    if (this.#firstSequence < 1) throw new Error(`backlog.firstSequence is ${this.#firstSequence}, but sequences start at 1`);
+    if (this.#firstSequence <= lastSequence + 1) return [];
+    const results = this.#actions.splice(0).map((action, index) => {
+      const sequence = BigInt(this.#firstSequence + index);
+      const result = decodeResult(create(proto.ActionResultSchema, { sequence, code: proto.ResultCode.RESULT_UNAVAILABLE }));
+      action.resolve?.(result);
+      return result;
+    });
+    this.#firstSequence = lastSequence + 1;
+    return results;
   }
 
   addAction(action: ActionMessage): Promise<ActionResult> {

@@ -331,6 +331,7 @@ export class Client extends Emitter<ClientEvents> {
   /** Ends the session after the results of its actions, or after 5 s. */
   async logout(): Promise<void> {
     if (!this.isLoggedIn) {
+      this.#sendRequest({ case: "logout", value: { isImmediate: true } });
       this.#endSession("logged_out", "the login was cancelled");
     } else if (this.#logoutState === "none") {
       this.#timer = setTimeout(() => {
@@ -409,8 +410,8 @@ export class Client extends Emitter<ClientEvents> {
     const id = welcome?.character ?? this.self.id;
     if (!id) throw new Error("the welcome has no character");
     const character = this.objects.get(id) ?? previous?.character ?? createServiceCharacter(id, world);
+    const results = previous ? [] : this.#queue.acceptLogin(Number(welcome?.lastActionSequence));
     if (!previous) {
-      this.#queue.acceptLogin(Number(welcome?.lastActionSequence));
       this.#movement.acceptLogin(Number(welcome?.lastMoveSequence));
       this.#isService = !this.objects.has(id);
       clearTimeout(this.#timer);
@@ -424,7 +425,7 @@ export class Client extends Emitter<ClientEvents> {
     const areWorldFieldsNew = this.#worldFields.applyFrame(frame);
     const isPrivateStateNew = this.#privateState.applyFrame(frame, world);
     const inspection = this.#inspector.applyFrame(frame, world, this.privateState.inventory);
-    const results = this.#queue.acceptResults(frame);
+    results.push(...this.#queue.acceptResults(frame));
     if (!previous || results.length > 0) {
       this.#queue.sendActions();
       this.#requestLogout();

@@ -13,10 +13,10 @@ import { type Credentials, TokenSource } from "./token_source.js";
 import type { WebSocketConstructor } from "./web_socket.js";
 
 export interface ConnectionEvent {
-  type: "switched" | "active_closed" | "standby_ready" | "standby_closed";
+  type: "switched" | "active_closed" | "standby_ready" | "standby_closed" | "login_waiting";
   /** The address of the gateway. */
   address: string;
-  /** Why the connection closed, or the cause of the switch. */
+  /** Why the connection closed or the login waits, or the cause of the switch. */
   detail: string;
 }
 
@@ -100,6 +100,7 @@ export class GatewayPair implements SocketListener {
   readonly #loginId = (Math.random() * 2 ** 32 + Date.now()) >>> 0;
   #proof?: proto.SessionProof;
   #queueProof?: proto.QueueProof;
+  #waitCause = ""; // As in the latest heartbeat of the login.
   #shard = 0; // The shard of the character, according to the active gateway.
   #acceptsRedirect = true;
   #isRedirected = false;
@@ -136,6 +137,7 @@ export class GatewayPair implements SocketListener {
 
   /** Returns the detail of a timeout with its possible cause, such as an untrusted certificate. */
   appendSocketError(detail: string): string {
+    if (this.#waitCause) return `${detail}; ${this.#waitCause}`;
     return this.#lastSocketError ? `${detail}; last socket error: ${this.#lastSocketError}` : detail;
   }
 
@@ -260,6 +262,7 @@ export class GatewayPair implements SocketListener {
     } else if (message.case === "heartbeat" && !this.#proof) {
       active.sendPing(this.#shard); // A login that replaces another one waits for an acknowledgement.
       if (message.value.queue) this.#handleQueueStatus(message.value.queue);
+      this.#handleAwaitedCharacter(message.value.awaitedCharacter, active.address);
     } else if (message.case === "characters") {
       this.#listener.handleCharacters?.(message.value);
     } else if (message.case === "redundancyOffer") {
@@ -279,6 +282,13 @@ export class GatewayPair implements SocketListener {
     // Right after a frame, the new gateway has almost a whole slot until the next one.
     const cause = this.#policy.takeSwap(active);
     if (cause) this.#swapConnections(cause);
+  }
+
+  #handleAwaitedCharacter(character: bigint, address: string): void {
+    const detail = character ? `character ${character} is still online in a district that does not answer` : "";
+    if (detail === this.#waitCause) return;
+    this.#waitCause = detail;
+    if (detail) this.#listener.handleConnectionEvent?.({ type: "login_waiting", address, detail });
   }
 
   #handleQueueStatus(status: proto.QueueStatus): void {

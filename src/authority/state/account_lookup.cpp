@@ -40,6 +40,14 @@ std::optional<std::string> find_account_name(const AuthorityState& directory, Ob
   return std::string{key->account};
 }
 
+bool has_user(const AuthorityState& directory, ObjectId character) {
+  if (!find_account_name(directory, character)) return false;
+  const UserTable& users = directory.metadata.users;
+  const std::optional<proto::UserRow> row = users.find_row(users.find_user(character));
+  const proto::UserRow::Character* listed = row ? find_row_character(*row, character) : nullptr;
+  return listed == nullptr || !listed->is_erased();
+}
+
 proto::ControllerState read_current_state(const AuthorityState& directory, ObjectId character,
                                           proto::ControllerState saved_state) {
   const std::optional<std::string> account = find_account_name(directory, character);

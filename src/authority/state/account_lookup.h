@@ -22,6 +22,8 @@ struct AccountState {
 // Returns nothing unless `character` has the key of an account.
 [[nodiscard]] std::optional<std::string> find_account_name(const AuthorityState& directory,
                                                            ObjectId character);
+// Returns whether `character` has the key of an account, and is not being erased.
+[[nodiscard]] bool has_user(const AuthorityState& directory, ObjectId character);
 // Returns `saved_state`, which is that of `character`, with the present copy of its user's row.
 [[nodiscard]] proto::ControllerState read_current_state(const AuthorityState& directory,
                                                         ObjectId character,

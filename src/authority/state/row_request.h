@@ -1,5 +1,6 @@
 #pragma once
 
+#include "authority/state/account_lookup.h"
 #include "authority/state/authority_state.h"
 #include "protocol/data_import.pb.h"
 
@@ -14,6 +15,8 @@ namespace nimbara {
     const RowTable::Entry entry = state.rows.find_entry(row_key).value_or(RowTable::Entry{});
     reply.add_ids(entry.counter == 0 ? 0 : to_number(make_object_id(shard, {}, entry.counter)));
     reply.add_is_created(entry.is_created);
+    reply.add_lacks_user(entry.is_created && entry.counter != 0 &&
+                         !has_user(state, make_object_id(shard, {}, entry.counter)));
   }
   for (const std::string& key : request.unique_keys())
     reply.add_key_owners(to_number(state.keys.find_owner(key)));

@@ -23,7 +23,7 @@ void UserTable::put_row(const proto::UserRow& row) {
   rows_.put(user, row.SerializeAsString());
   for (const auto& character : row.characters()) {
     users_.put(ObjectId{character.id()}, user);
-    if (needs_report(row, character)) unsettled_users_.put(user, true);
+    if (needs_report(row, character) || character.is_erased()) unsettled_users_.put(user, true);
   }
 }
 

@@ -21,7 +21,7 @@ class UserTable {
     return user == nullptr ? ObjectId{} : *user;
   }
   [[nodiscard]] std::optional<proto::UserRow> find_row(ObjectId user) const;
-  // Returns the users of which a character has yet to report; see needs_report.
+  // Returns the users of which a character is being erased, or has yet to report; see needs_report.
   [[nodiscard]] std::vector<ObjectId> list_unsettled_users() const {
     return unsettled_users_.collect_sorted_ids();
   }

@@ -17,6 +17,16 @@ void set_guest_name(Transaction& transaction, const Object& character) {
   transaction.set_state(character.id, state);
 }
 
+// An arrival in the queue is a world time.
+void consume_queue_position(Transaction& transaction, const Object& character) {
+  proto::ControllerState state = get_controller_state(*character.data);
+  state.mutable_user()->set_queue_arrival(transaction.get_world_time_us());
+  try {
+    transaction.set_state(character.id, state);
+  } catch (const Refusal&) {  // NOLINT(bugprone-empty-catch): a full section must not stop a login.
+  }
+}
+
 void end_login(Transaction& transaction, std::uint64_t ticket) {
   const ObjectId id = transaction.get_actor_id();
   remove_couplings(transaction, id);
@@ -39,7 +49,11 @@ void log_in(Transaction& transaction, std::uint64_t nonce, bool is_service, std:
       character.id, character.pose,
       encode_motion({.body = get_packed_body(character.motion_state)}, character.pose));
   set_guest_name(transaction, character);
-  if (!is_service) return transaction.set_layers(character.id, online_character_layers);
+  if (!is_service) {
+    if (ticket != 0 && transaction.get_definition().player_limits().max_player_count() != 0)
+      consume_queue_position(transaction, character);
+    return transaction.set_layers(character.id, online_character_layers);
+  }
   proto::ControllerState state = get_controller_state(*character.data);
   state.mutable_access()->set_is_service(true);
   state.clear_spectated();
@@ -59,6 +73,17 @@ void replace_login(Transaction& transaction, std::uint64_t ticket) {
 void fence_login(Transaction& transaction) {
   transaction.get_actor().data->input().login_nonce() != 0 ? log_out(transaction)
                                                            : transaction.change_login(0);
+}
+
+bool is_login_undecided(const Object& character, std::uint64_t login_epoch, std::uint64_t nonce) {
+  return character.data->input().login_epoch() == login_epoch &&
+         get_controller_state(*character.data).user().refused_nonce() != nonce;
+}
+
+void approve_login(Transaction& transaction, std::uint64_t nonce) {
+  proto::ControllerState state = get_controller_state(*transaction.get_actor().data);
+  state.mutable_user()->set_approved_nonce(nonce);
+  transaction.set_state(transaction.get_actor_id(), state);
 }
 
 void refuse_login(Transaction& transaction, std::uint64_t nonce, std::uint64_t ticket,

@@ -18,6 +18,11 @@ void log_out(Transaction& transaction);
 void replace_login(Transaction& transaction, std::uint64_t ticket);
 // Logs the character out. Even if it is offline, a login that a gateway has sent no longer applies.
 void fence_login(Transaction& transaction);
+// Returns whether a login with `nonce` that names `login_epoch` could still apply.
+[[nodiscard]] bool is_login_undecided(const Object& character, std::uint64_t login_epoch,
+                                      std::uint64_t nonce);
+// Tells the gateway that the login may end the session of another character.
+void approve_login(Transaction& transaction, std::uint64_t nonce);
 // Saves `reason` for the gateway. An earlier login continues.
 void refuse_login(Transaction& transaction, std::uint64_t nonce, std::uint64_t ticket,
                   const std::string& reason);

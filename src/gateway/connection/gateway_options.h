@@ -24,7 +24,8 @@ struct GatewayLimits {
   // A new view that adds feed topics beyond this is refused. The rest of the log's limit is for the
   // views that move, and for the holder topics of every connection.
   std::size_t max_topic_count = nimbara::max_topic_count / 4 * 3;
-  // A client needs two. The others are for connections that it has lost without a close.
+  // For each character that a user may have online. A client needs two. The others are for
+  // connections that it has lost without a close.
   std::size_t max_account_connection_count = 8;
 };
 

@@ -11,6 +11,11 @@ namespace nimbara::gateway {
 namespace {
 
 constexpr Duration queue_proof_lifetime = 120s;
+// After it, the character's district counts as down. The login then keeps an entry that shard 0
+// still has, and gets its position back once the proof is checked.
+constexpr Duration proof_check_timeout = 1s;
+// A healthy district has saved a logout by then.
+constexpr Duration replacement_notice_delay = 2s;
 
 }  // namespace
 
@@ -24,21 +29,48 @@ LoginAdmission::LoginAdmission(const GatewayContext& context, const TokenClaims&
       requested_character_{hello.has_session() ? hello.session().character()
                            : claims.is_service ? 0
                                                : hello.character()} {
-  if (hello.has_queue_proof() &&
-      verify_queue_proof(hello.queue_proof(), account_, context.environment.get_wall_time(),
-                         context.options.token_secret)) {
-    queue_entry_.set_arrival(hello.queue_proof().arrival());
-  }
+  if (!hello.has_queue_proof() || state_ == State::lookup) return;
+  unchecked_proof_ = hello.queue_proof();
+  proof_check_deadline_ = context.environment.get_time() + proof_check_timeout;
 }
 
-proto::QueueStatus LoginAdmission::make_queue_status(const GatewayContext& context) const {
-  proto::QueueStatus status;
-  status.set_position(queue_entry_.position());
-  status.set_length(queue_entry_.length());
+std::string LoginAdmission::get_proof_subject() const {
+  return fmt::format("{} {}", to_number(character_), account_);
+}
+
+bool LoginAdmission::has_authentic_proof(const GatewayContext& context) const {
+  return unchecked_proof_ &&
+         verify_queue_proof(*unchecked_proof_, get_proof_subject(),
+                            context.environment.get_wall_time(), context.options.token_secret);
+}
+
+void LoginAdmission::check_queue_proof(const GatewayContext& context,
+                                       const proto::UserState* user) {
+  if (!unchecked_proof_) return;
+  if (user != nullptr && has_authentic_proof(context) &&
+      unchecked_proof_->arrival() > user->queue_arrival()) {
+    queue_entry_.set_arrival(unchecked_proof_->arrival());
+  }
+  unchecked_proof_.reset();
+  expire_request();
+}
+
+void LoginAdmission::write_status(const GatewayContext& context,
+                                  proto::FromGateway::Heartbeat& heartbeat) const {
+  if (state_ == State::requesting && approval_time_ &&
+      context.environment.get_time() >= *approval_time_ + replacement_notice_delay) {
+    heartbeat.set_awaited_character(conflict_.character());
+  }
+  if (!is_queued()) return;
+  const bool is_position_known = !unchecked_proof_ || !has_authentic_proof(context);
+  proto::QueueStatus& status = *heartbeat.mutable_queue();
+  if (is_position_known) {
+    status.set_position(queue_entry_.position());
+    status.set_length(queue_entry_.length());
+  }
   *status.mutable_proof() = sign_queue_proof(
-      queue_entry_.arrival(), account_, context.environment.get_wall_time() + queue_proof_lifetime,
-      context.options.token_secret);
-  return status;
+      is_position_known ? queue_entry_.arrival() : unchecked_proof_->arrival(), get_proof_subject(),
+      context.environment.get_wall_time() + queue_proof_lifetime, context.options.token_secret);
 }
 
 // As in SessionLogin::can_request_login, only an acknowledgement shows that the client has not
@@ -56,20 +88,38 @@ void LoginAdmission::send_request_if_due(GatewayContext& context, const PlayerCh
   request.set_account(account_);
   request.set_is_privileged(is_privileged_);
   request.set_known_index(known_index_);
-  if (is_resumption_) request.mutable_listing();
-  if (state_ != State::lookup) {
+  if (is_resumption_ || (unchecked_proof_ && now < proof_check_deadline_)) {
+    request.mutable_listing();
+  } else if (state_ != State::lookup) {
     proto::AccountRequest::Admission& admission = *request.mutable_admission();
     admission.set_character(
         to_number(character_ != ObjectId{} ? character_ : requested_character_));
     admission.set_priority(priority_);
     admission.set_arrival(queue_entry_.arrival());
     if (spent_ticket_) admission.set_spent_ticket(*spent_ticket_);
-    if (conflict_.character() != 0 && has_access_ &&
+    if (conflict_.character() != 0 && approval_time_ &&
         channel.get_acknowledged_byte_count() > conflict_byte_offset_) {
       *admission.mutable_replaced_slot() = conflict_;
     }
   }
   send_account_request(context, channel, std::move(request));
+}
+
+void LoginAdmission::send_cancellation(GatewayContext& context,
+                                       const PlayerChannel& channel) const {
+  if (state_ == State::lookup || character_ == ObjectId{} ||
+      (state_ == State::admitted && !ticket_))
+    return;
+  proto::AccountRequest request;
+  request.set_account(account_);
+  request.mutable_admission()->set_character(to_number(character_));
+  request.mutable_admission()->set_is_cancelled(true);
+  send_account_request(context, channel, std::move(request));
+}
+
+void LoginAdmission::record_approval(const PlayerChannel& channel, Instant now) {
+  approval_time_ = now;
+  conflict_byte_offset_ = channel.get_sent_byte_count();
 }
 
 void LoginAdmission::handle_reply(const proto::AccountReply& reply, PlayerChannel& channel,
@@ -88,6 +138,8 @@ void LoginAdmission::handle_reply(const proto::AccountReply& reply, PlayerChanne
   if (state_ == State::lookup || state_ == State::admitted) return;
   state_ = reply.has_queued() ? State::queued : State::requesting;
   if (reply.has_queued()) {
+    // The reply to a request from before check_queue_proof has a later arrival and position.
+    if (queue_entry_.arrival() != 0 && reply.queued().arrival() > queue_entry_.arrival()) return;
     queue_entry_.MergeFrom(reply.queued());  // An unknown position keeps the last known one.
     request_time_ = now + get_queue_refresh_interval(reply.queued().position());
   } else if (reply.has_conflict() && (reply.conflict().character() != conflict_.character() ||
@@ -127,7 +179,7 @@ void LoginAdmission::choose_character(const proto::UserRow& row, PlayerChannel& 
   std::erase_if(characters_, [&](ObjectId id) {
     const auto* character = find_row_character(row, id);
     return (is_listed && id != requested_character_) ||
-           (character != nullptr && is_deleted(*character)) ||
+           (character != nullptr && !is_playable(*character)) ||
            std::ranges::count(skipped_characters_, id) > 0;
   });
   if (characters_.empty()) {
@@ -143,7 +195,7 @@ void LoginAdmission::switch_character(ObjectId character) {
   if (state_ != State::lookup) state_ = State::requesting;
   user_copy_.Clear();
   spent_ticket_.reset();
-  has_access_ = false;
+  approval_time_.reset();
 }
 
 // The character is deleted since the last reply, or is being erased.
@@ -159,7 +211,6 @@ const proto::UserCopy* LoginAdmission::find_newer_copy(const Object& character) 
 }
 
 bool LoginAdmission::check_ticket(const Object& character, const proto::PlayerLimits& limits) {
-  has_access_ = true;
   if (state_ == State::admitted && game::is_logged_out(character) &&
       !game::is_ticket_usable(character, limits, ticket_)) {
     state_ = State::requesting;

@@ -24,10 +24,17 @@ class LoginAdmission {
   // Returns the copy of the user's row that the character must save before its login, or null.
   [[nodiscard]] const proto::UserCopy* find_newer_copy(const Object& character) const;
   [[nodiscard]] const proto::ObserveShard& get_observation() const { return observation_; }
-  // Requires is_queued.
-  [[nodiscard]] proto::QueueStatus make_queue_status(const GatewayContext& context) const;
+  // Writes why the login waits, if it does.
+  void write_status(const GatewayContext& context, proto::FromGateway::Heartbeat& heartbeat) const;
+  [[nodiscard]] bool has_unchecked_proof() const { return unchecked_proof_.has_value(); }
+  // Returns whether the login must pass a trial, so that it may end another character's session.
+  [[nodiscard]] bool needs_approval() const {
+    return state_ == State::requesting && conflict_.character() != 0 && !approval_time_;
+  }
 
   void send_request_if_due(GatewayContext& context, const PlayerChannel& channel, Instant now);
+  // Gives up the entry in the queue, or the slot.
+  void send_cancellation(GatewayContext& context, const PlayerChannel& channel) const;
   // Asks again if a forced recovery before `term` of shard 0 may have lost the slot or the row.
   void check_directory_term(Term term);
   void expire_request() { request_time_ = Instant::min(); }
@@ -36,6 +43,10 @@ class LoginAdmission {
   void skip_deleted_character(PlayerChannel& channel);
   // For a reply with must_repeat.
   void repeat_registration(const proto::AccountReply& reply);
+  // Drops the hello's queue proof unless it is the character's and unused. `user` is null for an
+  // account without a character.
+  void check_queue_proof(const GatewayContext& context, const proto::UserState* user);
+  void record_approval(const PlayerChannel& channel, Instant now);
   // Call it once the token may control `character`. Returns whether the login may be sent.
   [[nodiscard]] bool check_ticket(const Object& character, const proto::PlayerLimits& limits);
 
@@ -49,6 +60,8 @@ class LoginAdmission {
 
   void choose_character(const proto::UserRow& row, PlayerChannel& channel);
   void switch_character(ObjectId character);
+  [[nodiscard]] std::string get_proof_subject() const;
+  [[nodiscard]] bool has_authentic_proof(const GatewayContext& context) const;
 
   State state_ = State::lookup;
   std::string account_;
@@ -66,10 +79,13 @@ class LoginAdmission {
   proto::ObserveShard observation_;  // As in the reply that has admitted the login.
   std::optional<std::uint64_t> spent_ticket_;
   proto::AccountReply::Queued queue_entry_;
-  // The slot of the login that this one would end, and the bytes sent before it was known.
+  std::optional<proto::QueueProof> unchecked_proof_;  // Shard 0 does not get its arrival.
+  Instant proof_check_deadline_;  // Until then, an unchecked proof delays the admission.
+  // The slot of the login that this one would end, and the bytes sent before it was known and this
+  // login was approved.
   proto::PlayerSlot conflict_;
   std::uint64_t conflict_byte_offset_ = 0;
-  bool has_access_ = false;
+  std::optional<Instant> approval_time_;
 };
 
 }  // namespace nimbara::gateway

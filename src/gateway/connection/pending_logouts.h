@@ -14,6 +14,9 @@ class PendingLogouts {
 
   // The caller has sent the logout at `now`.
   void add_logout(ObjectId character, std::uint64_t login_epoch, Instant now);
+  // Sends and repeats the cancellation of the login with `nonce`, which has yet to apply to
+  // `character`.
+  void add_cancellation(const Object& character, std::uint64_t nonce, Instant now);
   // Call it periodically. It forgets each logout whose login has ended or whose deadline has
   // passed.
   void resend_logouts(Instant now);
@@ -29,9 +32,14 @@ class PendingLogouts {
     Instant deadline;
   };
 
+  using Key = std::pair<ObjectId, std::uint64_t>;  // The character and Logout.cancelled_nonce.
+
+  Logout& insert_logout(Key key, std::uint64_t login_epoch, Instant now);
+  void send_logout(Key key, Logout& logout, Instant now);
+
   ShardLinks& links_;
   MirroredWorld& world_;
-  std::map<ObjectId, Logout> logouts_;  // By character.
+  std::map<Key, Logout> logouts_;
 };
 
 }  // namespace nimbara::gateway

@@ -8,6 +8,7 @@
 #include "gateway/connection/account_requests.h"
 #include "gateway/connection/session_proof.h"
 #include "protocol/codec/accounts.h"
+#include "protocol/codec/player_limits.h"
 
 namespace nimbara::gateway {
 namespace {
@@ -46,6 +47,14 @@ Duration choose_heartbeat_interval(const PlayerSession& session, const PlayerCha
   const bool is_waiting =
       !session.get_proof() && channel.get_send_time() > client.accept_time + login_interval;
   return is_waiting ? login_interval : GatewayTiming::heartbeat_interval;
+}
+
+// A new gateway gets resumptions before it has the definition.
+std::size_t get_account_connection_limit(const GatewayContext& context) {
+  return context.options.limits.max_account_connection_count *
+         (context.definition.is_installed()
+              ? get_max_online_character_count(context.definition.get_message().player_limits())
+              : max_user_character_count);
 }
 
 bool has_log_contact(ShardLinks& links) {
@@ -167,6 +176,8 @@ void PlayerConnection::handle_account_reply(const proto::AccountReply& reply, In
   if (reply.must_repeat()) return client_.admission.repeat_registration(reply);
   const bool is_login = !client_.proof && !(session_ && session_->get_proof());
   if (reply.character() == 0) {
+    if (client_.admission.has_unchecked_proof())
+      return client_.admission.check_queue_proof(context_, nullptr);
     if (is_login) return refuse_for_capacity(channel_);
     if (client_.proof)
       channel_.close_connection(CloseMessage::REASON_EXPIRED, "the user is erased");
@@ -219,9 +230,10 @@ void PlayerConnection::dispatch_message(const proto::ToGateway& message, Instant
       send_heartbeat(now);
     }
   } else if (is_waiting()) {
-    message.has_logout()
-        ? channel_.close_connection(CloseMessage::REASON_LOGGED_OUT, "the login is cancelled")
-        : reject_message("a waiting connection accepts only ping and logout");
+    if (!message.has_logout())
+      return reject_message("a waiting connection accepts only ping and logout");
+    client_.admission.send_cancellation(context_, channel_);
+    channel_.close_connection(CloseMessage::REASON_LOGGED_OUT, "the login is cancelled");
   } else if (message.has_activate()) {
     !session_ ? start_session(*client_.claims, message.activate(), now)
               : reject_message("the connection is already active");
@@ -302,7 +314,7 @@ void PlayerConnection::register_connection(const std::string& account, Instant n
   const std::uint64_t login_epoch = client_.proof ? client_.proof->login_epoch() : UINT64_MAX;
   channel_.set_registration(context_.shared_limits.account_connections.add_connection(
       channel_.get_connection(), account, client_.is_proof_unsigned ? 0 : login_epoch,
-      context_.options.limits.max_account_connection_count, now));
+      get_account_connection_limit(context_), now));
   close_if_displaced();
 }
 
@@ -310,7 +322,7 @@ void PlayerConnection::close_if_displaced() {
   if (!channel_.is_displaced()) return;
   channel_.close_connection(CloseMessage::REASON_UNAVAILABLE,
                             fmt::format("the account has more than {} connections to this gateway",
-                                        context_.options.limits.max_account_connection_count));
+                                        get_account_connection_limit(context_)));
 }
 
 Redundancy* PlayerConnection::find_offer(std::uint64_t key) const {
@@ -412,8 +424,7 @@ void PlayerConnection::send_heartbeat(Instant now, std::optional<std::size_t> pa
   heartbeat.set_is_recovering(!context_.load.decide_arrival(feed.shard, context_.environment, now));
   heartbeat.set_shard(to_number(feed.shard));
   heartbeat.set_session_count(context_.load.session_count);
-  if (client_.admission.is_queued())
-    *heartbeat.mutable_queue() = client_.admission.make_queue_status(context_);
+  client_.admission.write_status(context_, heartbeat);
   if (padding_byte_count && *padding_byte_count > 0 && channel_.has_bandwidth(now)) {
     heartbeat.mutable_padding()->resize(std::min(*padding_byte_count, max_padding_byte_count));
   }

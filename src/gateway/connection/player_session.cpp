@@ -5,6 +5,7 @@
 #include "gateway/connection/access_control.h"
 #include "protocol/codec/area_keys.h"
 #include "protocol/codec/districts.h"
+#include "protocol/codec/player_limits.h"
 
 namespace nimbara::gateway {
 namespace {
@@ -24,6 +25,14 @@ constexpr std::int64_t area_hysteresis = std::int64_t{128} * quanta_per_meter;
 bool is_within_hysteresis(Vector3 first, Vector3 second) {
   return std::max(std::abs(std::int64_t{first.x} - second.x),
                   std::abs(std::int64_t{first.y} - second.y)) < area_hysteresis;
+}
+
+// The mirror's time is behind by the gateway's own backlog, which is no silence of the shard.
+std::int64_t get_login_expiry_us(const ShardFeed& feed, Instant now) {
+  const Duration backlog =
+      now - feed.monitor.get_confirmed_time() - 1ms * feed.monitor.get_silence_ms();
+  return feed.subscription.get_world_time_us() +
+         to_microseconds(std::max(backlog, Duration{}) + replacement_lifetime);
 }
 
 }  // namespace
@@ -118,7 +127,9 @@ void PlayerSession::refuse_login() {
 
 bool PlayerSession::is_waiting_for_slot() {
   const Object* character =
-      admission_.is_queued() && !get_proof() ? lookup_.find_character() : nullptr;
+      admission_.is_queued() && !admission_.has_unchecked_proof() && !get_proof()
+          ? lookup_.find_character()
+          : nullptr;
   return character != nullptr && context_.feeds.world.has_controller_sections(*character) &&
          (admission_.find_newer_copy(*character) != nullptr || login_.check_access(*character));
 }
@@ -135,6 +146,7 @@ void PlayerSession::handle_request(const proto::ToGateway& request, Instant now)
     login_.start_logout();
     result_deadline_ = now + logout_result_timeout;
   }
+  if (request.logout().is_immediate() && !get_proof()) return cancel_login();
   if (request.logout().is_immediate() && find_controlled_character() != nullptr)
     forward_immediate_logout();
   if (request.has_action() && !login_.is_logging_out()) {
@@ -235,6 +247,8 @@ void PlayerSession::advance_login(Instant now) {
   if (character == nullptr) return;
   const proto::UserState user = game::get_controller_state(*character->data).user();
   const proto::UserCopy* newer_copy = admission_.find_newer_copy(*character);
+  if (context_.feeds.world.has_controller_sections(*character))
+    admission_.check_queue_proof(context_, &user);
   if (newer_copy == nullptr && game::is_deleted(user))
     return admission_.skip_deleted_character(channel_);
   if (!login_.check_refusal(user) || admission_.is_queued() || must_await_directory(now) ||
@@ -253,18 +267,42 @@ void PlayerSession::advance_login(Instant now) {
       inputs_.make_input_writer(0).add_input().set_user_copy(newer_copy->SerializeAsString());
     return;
   }
-  if (!login_.check_access(*character) ||
-      !admission_.check_ticket(*character, context_.definition.get_message().player_limits()) ||
-      !login_.can_request_login(*character) || !inputs_.try_send_request(now)) {
-    return;
+  if (!login_.check_access(*character)) return;
+  if (admission_.needs_approval()) {
+    if (login_.is_approved(user)) return admission_.record_approval(channel_, now);
+    if (inputs_.try_send_request(now)) send_login(*character, /*is_trial=*/true);
+  } else if (admission_.check_ticket(*character,
+                                     context_.definition.get_message().player_limits()) &&
+             login_.can_request_login(*character) && inputs_.try_send_request(now)) {
+    send_login(*character, /*is_trial=*/false);
   }
-  const std::uint64_t login_epoch = character->data->input().login_epoch();
+}
+
+void PlayerSession::send_login(const Object& character, bool is_trial) {
+  const std::uint64_t login_epoch = character.data->input().login_epoch();
   proto::Input::Login& login = *inputs_.make_input_writer(login_epoch).add_input().mutable_login();
-  login_.write_request(*character, login);
-  if (const std::optional<std::uint64_t> ticket = admission_.get_ticket()) {
+  login_.write_request(character, login);
+  login.set_expiry_world_time_us(get_login_expiry_us(context_.feeds.links.open_feed(get_shard()),
+                                                     context_.environment.get_time()));
+  login.set_is_trial(is_trial);
+  if (const std::optional<std::uint64_t> ticket = admission_.get_ticket(); ticket && !is_trial) {
     login.set_ticket(*ticket);
     *login.mutable_ticket_observation() = admission_.get_observation();
   }
+}
+
+// Another gateway may have sent this login, so the cancellation does not depend on send_login.
+void PlayerSession::cancel_login() {
+  admission_.send_cancellation(context_, channel_);
+  if (const Object* character = lookup_.find_character()) {
+    if (login_.try_complete_login(*character)) {
+      forward_immediate_logout();
+    } else {
+      context_.logouts.add_cancellation(*character, login_.get_next_nonce(*character),
+                                        context_.environment.get_time());
+    }
+  }
+  channel_.close_connection(CloseMessage::REASON_LOGGED_OUT, "the login is cancelled");
 }
 
 void PlayerSession::forward_inputs(Instant now) {

@@ -102,6 +102,8 @@ class PlayerSession {
   void start_inspection(const proto::ToGateway::Inspect& request);
   void claim_character();
   void advance_login(Instant now);
+  void send_login(const Object& character, bool is_trial);
+  void cancel_login();
   void forward_inputs(Instant now);
   [[nodiscard]] const Object* find_controlled_character();
   void forward_immediate_logout();

@@ -36,9 +36,12 @@ bool SessionLogin::can_request_login(const Object& character) {
   return channel_.get_acknowledged_byte_count() > replacement_byte_offset_;
 }
 
+std::uint64_t SessionLogin::get_next_nonce(const Object& character) const {
+  return make_proof(character, character.data->input().login_epoch() + 1).login_nonce();
+}
+
 void SessionLogin::write_request(const Object& character, proto::Input::Login& login) {
-  const std::uint64_t next_epoch = character.data->input().login_epoch() + 1;
-  written_nonce_ = make_proof(character, next_epoch).login_nonce();
+  written_nonce_ = get_next_nonce(character);
   login.set_nonce(written_nonce_);
   login.set_claims(claims_.json);
   login.set_is_service(claims_.is_service);

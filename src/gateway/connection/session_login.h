@@ -26,8 +26,13 @@ class SessionLogin {
 
   // Returns whether a login request may name the current login_epoch of `character`.
   [[nodiscard]] bool can_request_login(const Object& character);
+  // Returns the nonce of a request that names that login_epoch.
+  [[nodiscard]] std::uint64_t get_next_nonce(const Object& character) const;
   void write_request(const Object& character, proto::Input::Login& login);
   [[nodiscard]] bool has_written_request() const { return written_nonce_ != 0; }
+  [[nodiscard]] bool is_approved(const proto::UserState& user) const {
+    return has_written_request() && user.approved_nonce() == written_nonce_;
+  }
   // Returns false, and ends the session, if a script has refused the request.
   [[nodiscard]] bool check_refusal(const proto::UserState& user);
   // Returns whether `character`, with its private state, shows that the login is saved.

@@ -86,6 +86,11 @@ bool AccountRegistry::may_be_delayed(ConnectionId connection, Instant now) const
 bool AccountRegistry::answer_request(ConnectionId connection, const proto::AccountRequest& request,
                                      bool is_city_full, Instant now) {
   const AccountState state = read_account(authority_.get_state(), request.account());
+  if (request.admission().is_cancelled()) {
+    slots_.cancel_login({connection, request.request()}, ObjectId{request.admission().character()},
+                        state.characters, now);
+    return true;
+  }
   proto::FromReplica message = make_account_reply(request.account(), request.request(), state);
   *message.mutable_account_reply()->mutable_observation() =
       get_served_position(authority_.get_metadata());
@@ -95,6 +100,7 @@ bool AccountRegistry::answer_request(ConnectionId connection, const proto::Accou
   const auto prepare_reply = [&] {
     if (request.has_listing()) return true;
     if (!state.is_row_complete()) return false;
+    if (request.has_erasure()) return erase_user(request, state.row, reply);
     if (request.has_deletion()) return delete_character(request, state.row, reply);
     if (request.has_creation() || state.characters.empty())
       return create_character(request, state, is_city_full, reply);
@@ -165,15 +171,30 @@ bool AccountRegistry::delete_character(const proto::AccountRequest& request, pro
   return false;
 }
 
+bool AccountRegistry::erase_user(const proto::AccountRequest& request, proto::UserRow row,
+                                 proto::AccountReply& reply) {
+  if (users_.is_changing(request.account())) return false;
+  if (std::ranges::all_of(row.characters(), &Character::is_erased)) return true;
+  reply.set_refusal(
+      find_erasure_error(row, request.erasure().ends_ban(), users_.get_wall_time_us()));
+  if (!reply.refusal().empty()) return true;
+  for (Character& character : *row.mutable_characters()) character.set_is_erased(true);
+  propose_row(request.account(), row);
+  return false;
+}
+
 bool AccountRegistry::admit_login(ConnectionId connection, const proto::AccountRequest& request,
                                   const AccountState& state, proto::AccountReply& reply,
                                   Instant now) {
   const proto::UserRow& row = state.row;
   if (is_denied(request, row)) return true;
+  // No login has registered this account, so an import or `allowlist` has done that for a player.
   if (!row.is_kind_decided()) {
     proto::UserRow decided = row;
     decided.set_is_kind_decided(true);
-    decided.mutable_access()->set_is_service(is_service_login(request));
+    decided.mutable_access()->set_is_service(
+        row.access().is_service() ||
+        (is_service_login(request) && request.account().starts_with(console_account_prefix)));
     if (!users_.is_changing(request.account())) propose_row(request.account(), decided);
     return false;
   }
@@ -181,7 +202,7 @@ bool AccountRegistry::admit_login(ConnectionId connection, const proto::AccountR
                           ? find_default_character(row)
                           : ObjectId{request.admission().character()};
   const Character* character = find_row_character(row, id);
-  if (!request.has_admission() || character == nullptr || is_deleted(*character)) return true;
+  if (!request.has_admission() || character == nullptr || !is_playable(*character)) return true;
   // The limit on online characters counts slots.
   if (std::ranges::any_of(row.characters(), [&](const Character& other) {
         return other.may_lack_slot() && &other != character;

@@ -1,5 +1,5 @@
 // Answers the AccountRequests of gateways from the users' rows: logins, registrations, and the
-// creation and deletion of characters.
+// creation and deletion of characters. It also decides the erasures of consoles.
 #pragma once
 
 #include <map>
@@ -45,6 +45,8 @@ class AccountRegistry {
                                       proto::AccountReply& reply);
   [[nodiscard]] bool delete_character(const proto::AccountRequest& request, proto::UserRow row,
                                       proto::AccountReply& reply);
+  [[nodiscard]] bool erase_user(const proto::AccountRequest& request, proto::UserRow row,
+                                proto::AccountReply& reply);
   [[nodiscard]] bool admit_login(ConnectionId connection, const proto::AccountRequest& request,
                                  const AccountState& state, proto::AccountReply& reply,
                                  Instant now);

@@ -13,6 +13,8 @@ namespace nimbara::shard {
 struct AccountRequester {
   ConnectionId connection{};
   std::uint64_t request = 0;
+
+  bool operator==(const AccountRequester&) const = default;
 };
 
 struct WaitingLogin {

@@ -22,6 +22,8 @@ namespace {
 
 // A client whose gateway has failed together with the leader has reached another one by then.
 constexpr Duration collection_duration = 5s;
+// After a pause of a gateway, all of its queued logins have repeated their requests by then.
+constexpr Duration return_duration = 2s;
 constexpr Duration query_interval = 100ms;
 constexpr Duration slot_query_interval = 2s;  // Applies to one slot.
 // Limits the slots in a query, and the grants in a poll.
@@ -56,6 +58,24 @@ void SlotAllocator::handle_request(ConnectionId connection, const proto::Account
               admission, account.characters, reply, now);
 }
 
+// The early query revokes the ticket unless a login has used it.
+void SlotAllocator::cancel_login(AccountRequester requester, ObjectId character,
+                                 std::span<const ObjectId> characters, Instant now) {
+  if (const WaitingLogin* login = queue_.find_login(character);
+      login != nullptr && login->requester == requester) {
+    queue_.erase_login(character);
+  }
+  for (const ObjectId id : characters) {
+    const auto entry = slots_.find(id);
+    if (entry == slots_.end()) continue;
+    Slot& slot = entry->second;
+    if (id == character) slot.query_time = now;
+    if (!slot.successor || slot.successor->requester != requester) continue;
+    slot.successor.reset();
+    replaced_characters_.erase(id);
+  }
+}
+
 // The slot has the ticket that the character has used, so that of an outdated report permits no
 // login.
 void SlotAllocator::add_online_character(ObjectId character, std::uint64_t ticket, Instant now) {
@@ -75,16 +95,26 @@ void SlotAllocator::admit_login(WaitingLogin login,
     if (saved_ticket != nullptr && *saved_ticket == entry->second.ticket)
       return write_slot(character, *saved_ticket, *reply.mutable_slot());
     entry->second.login = std::move(login);
-  } else if (const auto conflict = find_conflict(characters); conflict != slots_.end()) {
+    return;
+  }
+  if (const auto conflict = find_conflict(characters); conflict != slots_.end()) {
     auto& [other_character, slot] = *conflict;
     write_slot(other_character, slot.ticket, *reply.mutable_conflict());
     if (ObjectId{admission.replaced_slot().character()} != other_character ||
         admission.replaced_slot().ticket() != slot.ticket) {
       return;
     }
+    login.expiry_time = now + absent_client_timeout;
     slot.successor = std::move(login);
     replaced_characters_.insert(other_character);
-  } else if (state_ == State::granting && queue_.get_length() == 0 && has_free_slot()) {
+    return;
+  }
+  // The interval between two such waits keeps a series of returns from stopping the queue.
+  if (login.arrival != 0 && queue_.find_login(character) == nullptr &&
+      now >= return_end_time_ + return_duration) {
+    return_end_time_ = now + return_duration;
+  }
+  if (queue_.get_length() == 0 && can_grant_slot(now)) {
     grant_slot(std::move(login), now);
   } else {
     queue_login(std::move(login), reply, now);
@@ -108,6 +138,12 @@ void SlotAllocator::queue_login(WaitingLogin login, proto::AccountReply& reply, 
   queued.set_length(queue_.get_length());
 }
 
+void SlotAllocator::record_login_ticket(const proto::PlayerSlot& online) {
+  const auto entry = slots_.find(ObjectId{online.character()});
+  if (entry != slots_.end())
+    entry->second.login_ticket = std::max(entry->second.login_ticket, online.ticket());
+}
+
 // An earlier ticket of the character is at most the index of the record that saved it. After a
 // restore it may be higher, which the gateway then reports as spent_ticket.
 void SlotAllocator::grant_slot(WaitingLogin login, Instant now) {
@@ -128,7 +164,7 @@ void SlotAllocator::release_spent_slot(ObjectId character, std::uint64_t ticket,
   slots_.erase(entry);
   changed_characters_.insert(character);
   replaced_characters_.erase(character);
-  if (successor) grant_slot(*std::move(successor), now);
+  if (successor && now < successor->expiry_time) grant_slot(*std::move(successor), now);
 }
 
 // A character is online without a slot if it logged in before an edit set the limits.
@@ -136,13 +172,17 @@ void SlotAllocator::handle_report(ShardId source, const proto::SlotReport& repor
   follow_definition();
   if (state_ == State::loading) early_reports_.emplace_back(source, report);
   if (state_ < State::collecting) return;
-  if (report.offline_characters().empty() && report.online_characters_size() < online_report_size) {
+  if (report.offline_characters().empty() && report.newer_logins().empty() &&
+      report.online_characters_size() < online_report_size) {
     const auto awaited = awaited_list_counts_.find(source);
     if (awaited != awaited_list_counts_.end() && --awaited->second == 0)
       awaited_list_counts_.erase(awaited);
   }
-  for (const proto::PlayerSlot& online : report.online_characters())
+  for (const proto::PlayerSlot& online : report.online_characters()) {
     add_online_character(ObjectId{online.character()}, online.ticket(), now);
+    record_login_ticket(online);
+  }
+  for (const proto::PlayerSlot& online : report.newer_logins()) record_login_ticket(online);
   for (const proto::PlayerSlot& offline : report.offline_characters())
     release_spent_slot(ObjectId{offline.character()}, offline.ticket(), now);
 }
@@ -168,9 +208,13 @@ void SlotAllocator::handle_applied(const proto::ChangePlayerSlots& change, Insta
 
 std::vector<proto::SlotQuery> SlotAllocator::take_queries(Instant now) {
   std::vector<proto::SlotQuery> queries;
-  if (!replaced_characters_.empty()) queries.emplace_back().set_ends_logins(true);
+  if (!replaced_characters_.empty()) {
+    queries.emplace_back().set_ends_logins(true);
+    queries.back().set_expiry_world_time_us(proposer_.get_world_time_us() +
+                                            to_microseconds(replacement_lifetime));
+  }
   for (const ObjectId character : std::exchange(replaced_characters_, {}))
-    write_slot(character, slots_.at(character).ticket, *queries.back().add_slots());
+    write_slot(character, slots_.at(character).login_ticket, *queries.back().add_slots());
   if (now < query_time_) return queries;
   query_time_ = now + query_interval;
   proto::SlotQuery query;
@@ -195,9 +239,7 @@ Instant SlotAllocator::poll(Instant now) {
   if (state_ < State::collecting) return Instant::max();
   if (now >= collection_end_time_) state_ = State::granting;
   queue_.erase_expired_logins(now);
-  const auto can_grant = [&] {
-    return state_ == State::granting && queue_.get_length() > 0 && has_free_slot();
-  };
+  const auto can_grant = [&] { return queue_.get_length() > 0 && can_grant_slot(now); };
   for (int count = 0; count < max_slice_size && can_grant(); ++count) {
     WaitingLogin login = queue_.take_first_login();
     // Otherwise its next request learns of the conflict.
@@ -218,8 +260,10 @@ bool SlotAllocator::is_full() const {
   return get_limits().max_player_count() != 0 && slots_.size() >= get_limits().max_player_count();
 }
 
-bool SlotAllocator::has_free_slot() const {
-  return !is_full() && (get_limits().max_player_count() == 0 || awaited_list_counts_.empty());
+bool SlotAllocator::can_grant_slot(Instant now) const {
+  return state_ == State::granting && !is_full() &&
+         (get_limits().max_player_count() == 0 ||
+          (awaited_list_counts_.empty() && now >= return_end_time_));
 }
 
 void SlotAllocator::follow_definition() {
@@ -256,7 +300,8 @@ SlotAllocator::SlotMap::iterator SlotAllocator::find_conflict(
   for (const ObjectId character : characters) {
     const auto entry = slots_.find(character);
     if (entry == slots_.end()) continue;
-    if (slot_count++ == 0 || entry->second.ticket < oldest->second.ticket) oldest = entry;
+    if (slot_count++ == 0 || entry->second.login_ticket < oldest->second.login_ticket)
+      oldest = entry;
   }
   return slot_count >= get_max_online_character_count(get_limits()) ? oldest : slots_.end();
 }

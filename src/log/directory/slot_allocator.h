@@ -27,6 +27,9 @@ class SlotAllocator {
   void handle_request(ConnectionId connection, const proto::AccountRequest& request,
                       ObjectId character, const AccountState& account, proto::AccountReply& reply,
                       Instant now);
+  // Drops what the login of `requester` holds. `characters` are all of the user's.
+  void cancel_login(AccountRequester requester, ObjectId character,
+                    std::span<const ObjectId> characters, Instant now);
   // Gives a slot to a character that has logged in without one. Repeat it until the slot is saved.
   void add_online_character(ObjectId character, std::uint64_t ticket, Instant now);
   void handle_report(ShardId source, const proto::SlotReport& report, Instant now);
@@ -48,6 +51,8 @@ class SlotAllocator {
     Instant query_time;
     std::optional<WaitingLogin> login;      // Waits until the slot is saved.
     std::optional<WaitingLogin> successor;  // The same user's login, which gets the slot next.
+    // The highest reported InputState.ticket, which a further login of the character raises.
+    std::uint64_t login_ticket = ticket;
   };
   using SlotMap = std::map<ObjectId, Slot>;
 
@@ -55,17 +60,19 @@ class SlotAllocator {
     return authority_.get_metadata().definition->player_limits();
   }
   [[nodiscard]] bool is_full() const;
-  [[nodiscard]] bool has_free_slot() const;
+  [[nodiscard]] bool can_grant_slot(Instant now) const;
   // Starts a count of the online characters if an edit has made slots necessary.
   void follow_definition();
   // No login is admitted until each shard has ended `list_count` lists of its online characters.
   void start_count(int list_count);
   void save_counted_version();
-  // Returns the oldest slot of a user that may have no further one, or the end.
+  // Returns the slot with the oldest known login of a user that may have no further one, or the
+  // end.
   [[nodiscard]] SlotMap::iterator find_conflict(std::span<const ObjectId> characters);
   void admit_login(WaitingLogin login, const proto::AccountRequest::Admission& admission,
                    std::span<const ObjectId> characters, proto::AccountReply& reply, Instant now);
   void queue_login(WaitingLogin login, proto::AccountReply& reply, Instant now);
+  void record_login_ticket(const proto::PlayerSlot& online);
   void grant_slot(WaitingLogin login, Instant now);
   // `character` has been offline with `ticket`.
   void release_spent_slot(ObjectId character, std::uint64_t ticket, Instant now);
@@ -78,6 +85,8 @@ class SlotAllocator {
   RecordProposer& proposer_;
   State state_ = State::unused;
   Instant collection_end_time_;
+  // Until then no slot is granted, because logins whose entries have expired are returning.
+  Instant return_end_time_ = Instant::min();
   bool had_slots_for_all_ = true;  // By the previous definition that this leader has seen.
   // The version of the first definition that this leader has seen, or 0 if that needs no count.
   std::optional<std::uint64_t> inherited_version_;

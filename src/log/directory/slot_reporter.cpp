@@ -36,10 +36,15 @@ void SlotReporter::handle_query(const proto::SlotQuery& query) {
       write_character(*character, *report_.add_offline_characters());
       continue;
     }
+    if (is_online_player(*character) && state.ticket() > slot.ticket()) {
+      write_character(*character, *report_.add_newer_logins());
+      continue;
+    }
     proto::Input input;
     input.set_character(slot.character());
     input.mutable_revocation()->set_ticket(slot.ticket());
     input.mutable_revocation()->set_ends_login(query.ends_logins());
+    input.mutable_revocation()->set_expiry_world_time_us(query.expiry_world_time_us());
     router_.route_input(std::move(input));
   }
 }
@@ -78,7 +83,8 @@ Instant SlotReporter::poll(Instant now) {
   } else if (now >= report_time_) {
     report_online_characters(now);
   }
-  if (!report_.offline_characters().empty()) send_report(std::exchange(report_, {}), now);
+  if (!report_.offline_characters().empty() || !report_.newer_logins().empty())
+    send_report(std::exchange(report_, {}), now);
   if (!queries.empty()) return now;  // The next poll flushes the revocations.
   return reports_all ? report_time_ : Instant::max();
 }

@@ -29,7 +29,7 @@ class SlotReporter {
   ShardLinks& links_;
   InputRouter& router_;
   SlotAllocator& allocator_;
-  proto::SlotReport report_;  // It has only offline characters.
+  proto::SlotReport report_;  // It has no online_characters.
   // The remainder of the current pass over the online ones.
   std::vector<ObjectId> unreported_characters_;
   Instant report_time_;

@@ -64,7 +64,15 @@ std::string find_creation_error(const proto::UserRow& row, const proto::PlayerLi
 std::string find_deletion_error(const proto::UserRow& row, ObjectId character) {
   if (find_row_character(row, character) == nullptr)
     return fmt::format("the user has no character {}", to_number(character));
-  return count_undeleted_characters(row) <= 1 ? "a user's last character can't be deleted" : "";
+  return std::ranges::count_if(row.characters(), is_playable) <= 1
+             ? "a user's last character can't be deleted"
+             : "";
+}
+
+std::string find_erasure_error(const proto::UserRow& row, bool ends_ban, std::int64_t now_us) {
+  if (row.access().is_service()) return "a service account can't be erased";
+  if (row.access().ban_expiry_wall_time_us() <= now_us || ends_ban) return {};
+  return "the account is banned, and an erasure lets it log in again; set ends_ban to confirm that";
 }
 
 proto::ClaimKey add_character(proto::UserRow row, const std::string& account,
@@ -109,7 +117,11 @@ proto::ResultCode apply_user_command(proto::UserRow& row, const proto::StaffComm
                                      ObjectId target, const proto::PlayerLimits& limits,
                                      std::int64_t now_us) {
   Character* character = find_row_character(row, target);
-  if (character == nullptr) return proto::RESULT_UNKNOWN_TARGET;
+  // The row ends with its last character, and would take the command's effect with it.
+  if (character == nullptr || std::ranges::all_of(row.characters(), &Character::is_erased) ||
+      (command.has_undelete() && character->is_erased())) {
+    return proto::RESULT_UNKNOWN_TARGET;
+  }
   if (row.access().is_service()) return proto::RESULT_WRONG_KIND;
   if (command.has_undelete() && is_deleted(*character)) {
     if (count_undeleted_characters(row) >= get_max_character_count(limits))

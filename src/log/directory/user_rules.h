@@ -10,11 +10,13 @@ namespace nimbara::shard {
 
 using CharacterReports = std::map<ObjectId, proto::CharacterReport::Entry>;
 
-// Both return an empty string if the rules permit it.
+// These return an empty string if the rules permit it.
 [[nodiscard]] std::string find_creation_error(const proto::UserRow& row,
                                               const proto::PlayerLimits& limits,
                                               std::int64_t now_us);
 [[nodiscard]] std::string find_deletion_error(const proto::UserRow& row, ObjectId character);
+[[nodiscard]] std::string find_erasure_error(const proto::UserRow& row, bool ends_ban,
+                                             std::int64_t now_us);
 
 // Appends a character with id 0, and returns the ClaimKey that registers it.
 [[nodiscard]] proto::ClaimKey add_character(proto::UserRow row, const std::string& account,

@@ -80,7 +80,16 @@ void LeaderService::handle_busy_notice(const Request& request) {
                                1us * notice.cpu_wait_us());
 }
 
+void LeaderService::handle_erasure_request(const Request& request) {
+  proto::AccountRequest erasure = request.message.erasure_request();
+  erasure.mutable_erasure();
+  accounts_.handle_request(request.connection, erasure, growth_.is_city_full(),
+                           environment_.get_time());
+}
+
 void LeaderService::handle_account_request(const Request& request) {
+  if (request.message.account_request().has_erasure())
+    return peers_.refuse(request.connection, "only an administrator may erase a user");
   accounts_.handle_request(request.connection, request.message.account_request(),
                            growth_.is_city_full(), environment_.get_time());
 }

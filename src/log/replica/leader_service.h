@@ -29,6 +29,7 @@ class LeaderService {
   void handle_heartbeat(const Request& request);
   void handle_busy_notice(const Request& request);
   void handle_account_request(const Request& request);
+  void handle_erasure_request(const Request& request);
   void handle_gateway_report(const Request& request);
   void handle_stage_report(const Request& request);
   void handle_proposal(const Request& request);

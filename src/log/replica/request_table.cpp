@@ -50,6 +50,8 @@ constexpr RequestType request_types[]{
     {kGatewayReport, gateways, &LeaderService::handle_gateway_report},
     {kStageReport, gateways, &LeaderService::handle_stage_report},
     {kProposal, administrators, &LeaderService::handle_proposal, Admission::as_proposal},
+    {kErasureRequest, administrators, &LeaderService::handle_erasure_request,
+     Admission::as_proposal},
     {kRowRequest, administrators, &LeaderService::handle_row_request},
     {kDrainNode, administrators | nodes, &LeaderService::handle_drain_node},
 

@@ -208,6 +208,13 @@ class ActionSender::Implementation final : public Process, private ClientObserve
   void handle_connection_event(const ConnectionEvent& event) override {
     if (event.type == ConnectionEvent::Type::logged_in) {
       session_error_.clear();
+      // The client has dropped a backlog that was saved for another world, where it may have
+      // applied.
+      if (!sent_operations_.empty() &&
+          client_->export_actions().first_sequence < sent_operations_.front().action_sequence) {
+        drop_results_before(std::numeric_limits<std::uint64_t>::max());
+        has_backlog_ = false;
+      }
       drop_foreign_commands();
       // With a backlog, the world has every earlier action, and the history may have finished a
       // later one.
@@ -219,11 +226,6 @@ class ActionSender::Implementation final : public Process, private ClientObserve
     if (event.type != ConnectionEvent::Type::session_ended) return;
     session_error_ = fmt::format("{}: {}", get_reason_name(event.end_reason), event.detail);
     spdlog::warn("the service character's session ended: {}", session_error_);
-    // The backlog does not fit the character, so the world is another one than it was saved for.
-    if (event.end_reason == SessionEndReason::protocol_error &&
-        client_->get_character() == ObjectId{}) {
-      drop_results_before(std::numeric_limits<std::uint64_t>::max());
-    }
   }
 
   std::vector<std::string> gateway_addresses_;

@@ -42,6 +42,7 @@ proto::WorldDefinition make_client_definition(proto::WorldDefinition definition)
     for (proto::FieldDefinition& field : fields) {
       field.clear_former_settings();
       field.clear_personal_to();
+      field.clear_entries_personal_to();
     }
   }
   definition.set_content(content.SerializeAsString());

@@ -8,6 +8,9 @@
 
 namespace nimbara {
 
+// The highest max_character_count of a world.
+inline constexpr std::uint32_t max_user_character_count = 16;
+
 [[nodiscard]] inline std::uint32_t get_max_character_count(const proto::PlayerLimits& limits) {
   return std::max(limits.max_character_count(), 1U);
 }
@@ -31,5 +34,9 @@ namespace nimbara {
 // How long a queue entry outlasts its refresh interval, and a slot waits for its login. It exceeds
 // the time that a client needs to reach another gateway.
 inline constexpr Duration absent_client_timeout = 10s;
+
+// A request that ends a session is void after this much world time, since its client may have left.
+// Its sender repeats it while the client waits.
+inline constexpr Duration replacement_lifetime = 3s;
 
 }  // namespace nimbara

@@ -23,9 +23,13 @@ Character* find_row_character(proto::UserRow& row, ObjectId id) {
   return find_by_id(*row.mutable_characters(), id);
 }
 
+bool is_playable(const Character& character) {
+  return !is_deleted(character) && !character.is_erased();
+}
+
 ObjectId find_default_character(const proto::UserRow& row) {
   for (const Character& character : row.characters()) {
-    if (!is_deleted(character)) return ObjectId{character.id()};
+    if (is_playable(character)) return ObjectId{character.id()};
   }
   return {};
 }

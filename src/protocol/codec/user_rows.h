@@ -13,7 +13,9 @@ namespace nimbara {
 [[nodiscard]] const proto::UserRow::Character* find_row_character(const proto::UserRow& row,
                                                                   ObjectId id);
 [[nodiscard]] proto::UserRow::Character* find_row_character(proto::UserRow& row, ObjectId id);
-// Returns the oldest character that is not deleted, or 0.
+// Returns whether the character is neither deleted nor being erased.
+[[nodiscard]] bool is_playable(const proto::UserRow::Character& character);
+// Returns the oldest playable character, or 0.
 [[nodiscard]] ObjectId find_default_character(const proto::UserRow& row);
 
 [[nodiscard]] inline bool is_deleted(const proto::UserRow::Character& character) {

@@ -75,7 +75,12 @@ bool InputProcessor::handle_input(proto::Input& input) {
   auto& [id, controller] = *entry;
   const Object& character = writer_.get_store().get(id);
   if (input.has_refresh()) return true;
-  if (input.has_revocation() || input.has_user_copy()) {
+  const std::uint64_t cancelled_nonce = input.logout().cancelled_nonce();
+  if (controller.deferred_login && controller.deferred_login->has_login() &&
+      controller.deferred_login->login().nonce() == cancelled_nonce) {
+    controller.deferred_login.reset();
+  }
+  if (input.has_revocation() || input.has_user_copy() || cancelled_nonce != 0) {
     if (!writer_.is_locked(character)) {
       change_login(id, controller, input);
     } else if (input.has_user_copy()) {
@@ -87,7 +92,9 @@ bool InputProcessor::handle_input(proto::Input& input) {
   const std::uint64_t nonce = input.has_login() ? input.login().nonce() : state.login_nonce();
   if (input.login_epoch() != state.login_epoch() || nonce == 0) return true;
 
-  controller.mark_input(context_.environment.get_time());
+  // A login that does not apply must not prolong a lost session.
+  if (!input.has_login() || game::is_logged_out(character))
+    controller.mark_input(context_.environment.get_time());
   if (input.has_move()) {
     accept_move(character, controller, input);
   } else if (input.has_action()) {
@@ -130,9 +137,12 @@ std::vector<ObjectId> InputProcessor::expire_characters(
   return idle_ids;
 }
 
-void InputProcessor::restart_input_timers() {
+// As in CharacterMotion::silent_second_count, a stall counts as at most one second.
+void InputProcessor::discount_stall(Duration duration) {
+  if (duration <= 1s) return;
   const Instant now = context_.environment.get_time();
-  for (auto& [id, controller] : controllers_) controller.mark_input(now);
+  for (auto& [id, controller] : controllers_)
+    controller.last_input_time = std::min(now, controller.last_input_time + duration - 1s);
 }
 
 // After a change, the unapplied inputs belong to a fenced login.
@@ -145,7 +155,7 @@ void InputProcessor::change_login(ObjectId id, Controller& controller, const pro
   if (writer_.get_store().get(id).data->input().login_epoch() == login_epoch) return;
   scripts_.get_presence().record_changes(id);
   discard_inputs(id, controller);
-  controller.last_input_time = context_.environment.get_time();
+  controller.mark_input(context_.environment.get_time());
 }
 
 // Gateways repeat a login.

@@ -55,7 +55,7 @@ class InputProcessor {
   [[nodiscard]] std::vector<ObjectId> expire_characters(
       const std::function<bool(const Object& steering_root)>& is_suspended);
   // For a period in which inputs could not arrive.
-  void restart_input_timers();
+  void discount_stall(Duration duration);
 
  private:
   // The next action waits for a party that is in another partition.

@@ -4,6 +4,7 @@
 #include "game/actions/login.h"
 #include "game/actions/users.h"
 #include "game/transaction/objects.h"
+#include "protocol/codec/player_limits.h"
 #include "script/sandbox/limits.h"
 #include "simulation/input/action_wait_tracker.h"
 
@@ -13,6 +14,7 @@ namespace {
 using Login = proto::Input::Login;
 
 const char* get_transaction_name(const Login& login) {
+  if (login.is_trial()) return "approve_login";
   return login.is_deletion() ? "delete_character" : "login";
 }
 
@@ -56,27 +58,73 @@ void LoginRunner::apply_input(ObjectId id, const proto::Input& input) {
     });
     return;
   }
-  if (!input.has_revocation()) {
-    writer_.run_transaction(id, "logout", [](game::Transaction& transaction) {
-      game::log_out(transaction);
-      clear_saved_wait(transaction);
-    });
-    return;
-  }
+  if (input.has_revocation()) return revoke_ticket(id, input.revocation());
+  input.logout().cancelled_nonce() != 0 ? cancel_login(id, input) : end_login(id);
+}
+
+void LoginRunner::end_login(ObjectId id) {
+  writer_.run_transaction(id, "logout", [](game::Transaction& transaction) {
+    game::log_out(transaction);
+    clear_saved_wait(transaction);
+  });
+}
+
+// The saved refusal stops a copy of the login that is still in flight.
+void LoginRunner::cancel_login(ObjectId id, const proto::Input& input) {
+  const std::uint64_t nonce = input.logout().cancelled_nonce();
   const Object& character = writer_.get_store().get(id);
-  const std::uint64_t ticket = input.revocation().ticket();
+  if (character.data->input().login_nonce() == nonce) return end_login(id);
+  if (const Login* login = find_waiting_login(id); login != nullptr && login->nonce() == nonce)
+    scripts_.get_jobs().erase_job(JobType::login, id);
+  if (!game::is_login_undecided(character, input.login_epoch(), nonce)) return;
+  writer_.run_transaction(id, "cancel_login", [&](game::Transaction& transaction) {
+    game::refuse_login(transaction, nonce, /*ticket=*/0, "the login is cancelled");
+  });
+}
+
+void LoginRunner::revoke_ticket(ObjectId id, const proto::Input::Revocation& revocation) {
+  const Object& character = writer_.get_store().get(id);
+  const std::uint64_t ticket = revocation.ticket();
   const std::uint64_t used_ticket = character.data->input().ticket();
   if (game::is_logged_out(character) && used_ticket < ticket) {
+    // That login uses the ticket, or revokes it with its refusal.
+    if (const Login* login = find_waiting_login(id);
+        login != nullptr && login->ticket() == ticket && !revocation.ends_login()) {
+      return;
+    }
     writer_.run_transaction(id, "revoke_ticket", [&](game::Transaction& transaction) {
       transaction.change_login(0, ticket);
     });
-  } else if (!game::is_logged_out(character) && input.revocation().ends_login() &&
-             used_ticket <= ticket) {
+  } else if (!game::is_logged_out(character) && revocation.ends_login() && used_ticket <= ticket &&
+             !has_expired(revocation.expiry_world_time_us())) {
     writer_.run_transaction(id, "logout", [&](game::Transaction& transaction) {
       game::replace_login(transaction, ticket);
       clear_saved_wait(transaction);
     });
   }
+}
+
+bool LoginRunner::has_expired(std::int64_t expiry_world_time_us) const {
+  return expiry_world_time_us != 0 &&
+         to_microseconds(context_.get_world_time()) > expiry_world_time_us;
+}
+
+const Login* LoginRunner::find_waiting_login(ObjectId id) const {
+  return scripts_.get_jobs().find_job(JobType::login, id) == nullptr
+             ? nullptr
+             : &waiting_logins_.at(id).input.login();
+}
+
+// A rerun has the stored input, and only a gateway's repetition has a later expiry.
+void LoginRunner::record_waiting_login(ObjectId id, const proto::Input& input) {
+  const std::int64_t expiry_us = input.login().expiry_world_time_us();
+  WaitingLogin& waiting = waiting_logins_[id];
+  if (expiry_us == 0) {
+    waiting.repetition_deadline = Instant::max();
+  } else if (expiry_us != waiting.input.login().expiry_world_time_us()) {
+    waiting.repetition_deadline = context_.environment.get_time() + replacement_lifetime;
+  }
+  waiting.input = input;
 }
 
 void LoginRunner::apply_login(ObjectId id, const proto::Input& input) {
@@ -98,8 +146,10 @@ bool LoginRunner::prepare_character(ObjectId id, const Login& login) {
   const proto::UserState user = game::get_controller_state(*character.data).user();
   if (game::is_deleted(user) || user.refused_nonce() == login.nonce()) return false;
   if (!context_.observe_directory(login.ticket_observation())) return false;
+  if (login.is_trial()) return user.approved_nonce() != login.nonce();
   if (!login.is_deletion()) {
-    return !game::is_logged_out(character) || login.is_service() ||
+    if (!game::is_logged_out(character)) return !has_expired(login.expiry_world_time_us());
+    return login.is_service() ||
            game::is_ticket_usable(
                character, context_.definition.player_limits(),
                login.has_ticket() ? std::optional(login.ticket()) : std::nullopt);
@@ -129,9 +179,11 @@ bool LoginRunner::finish_creation(ObjectId id) {
 void LoginRunner::run_hooks(ObjectId id, const proto::Input& input) {
   const Login& login = input.login();
   JobRunner& jobs = scripts_.get_jobs();
-  const bool is_other_login_waiting = jobs.find_job(JobType::login, id) != nullptr &&
-                                      waiting_logins_.at(id).login().nonce() != login.nonce();
-  if (is_other_login_waiting || jobs.is_blocked(JobType::login, id) || !finish_creation(id)) return;
+  if (const Login* waiting = find_waiting_login(id)) {
+    if (waiting->nonce() != login.nonce()) return;
+    record_waiting_login(id, input);
+  }
+  if (jobs.is_blocked(JobType::login, id) || !finish_creation(id)) return;
   const proto::Value claims = parse_claims(login.claims(), script::max_value_depth);
   const auto handler = [&](game::Transaction& transaction, script::Host& host) {
     script::Outcome outcome = context_.scripts.get_runtime()->run_login_hooks(
@@ -144,12 +196,20 @@ void LoginRunner::run_hooks(ObjectId id, const proto::Input& input) {
     return outcome;
   };
   if (jobs.run_login(id, get_transaction_name(login), handler) == JobResult::waiting)
-    waiting_logins_[id] = input;
+    record_waiting_login(id, input);
 }
 
 void LoginRunner::run_rule(game::Transaction& transaction, const Login& login) {
+  if (login.is_trial()) {
+    transaction.roll_back({});
+    return game::approve_login(transaction, login.nonce());
+  }
   if (!login.is_deletion()) {
-    game::log_in(transaction, login.nonce(), login.is_service(), login.ticket());
+    // Shard 0 orders a user's sessions by their tickets. Its next one exceeds that index.
+    const std::uint64_t ticket = game::is_logged_out(transaction.get_actor())
+                                     ? login.ticket()
+                                     : std::max(login.ticket(), login.ticket_observation().index());
+    game::log_in(transaction, login.nonce(), login.is_service(), ticket);
     return clear_saved_wait(transaction);
   }
   game::delete_character(transaction,
@@ -161,11 +221,12 @@ std::vector<proto::Input> LoginRunner::poll_waiting_logins() {
   std::vector<proto::Input> ready_logins;
   std::erase_if(waiting_logins_, [&](const auto& entry) {
     const ObjectId id = entry.first;
-    const proto::Input& input = entry.second;
+    const proto::Input& input = entry.second.input;
     const ScriptJob* job = jobs.find_job(JobType::login, id);
     const Object* character = writer_.get_store().find(id);
     const bool is_current = job != nullptr && character != nullptr &&
-                            character->data->input().login_epoch() == input.login_epoch();
+                            character->data->input().login_epoch() == input.login_epoch() &&
+                            context_.environment.get_time() < entry.second.repetition_deadline;
     if (is_current && !job->has_timed_out()) {
       if (!jobs.is_blocked(JobType::login, id)) ready_logins.push_back(input);
       return false;

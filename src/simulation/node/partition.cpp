@@ -315,9 +315,10 @@ void Partition::finish_step() {
   const Instant start_time = context_.environment.get_time();
   const Slot previous_slot = scheduler_.get_covered_slot();
   is_shedding_handlers_ = scripts_.has_due_handlers();
-  const bool has_stalled = scheduler_.finish_step(start_time, context_.get_current_slot(),
-                                                  window_.get_slot_count_per_step() > 1);
-  if (has_stalled) inputs_.restart_input_timers();
+  scheduler_.finish_step(start_time, context_.get_current_slot(),
+                         window_.get_slot_count_per_step() > 1);
+  inputs_.discount_stall(context_.get_start_time(scheduler_.get_covered_slot()) -
+                         context_.get_start_time(previous_slot));
   std::vector<ObjectId> idle_ids =
       inputs_.expire_characters([&](const Object& root) { return movement_.is_suspended(root); });
   refresh_changed_roots();

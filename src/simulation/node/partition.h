@@ -33,7 +33,6 @@ class Partition {
   void handle_map() { planner_.update_area(); }
   // Call it after a reload.
   void handle_scripts();
-  void handle_resume() { inputs_.restart_input_timers(); }
   // `objects` are whole groups with their contents, holders first. Takes their `moves`.
   void adopt_objects(std::vector<Object> objects, Slot covered_slot, MoveTable& moves,
                      std::span<const std::uint64_t> advanced_roots = {});

@@ -45,7 +45,6 @@ void Session::resume(const proto::Attached& attached) {
   arriving_moves_.clear();
   if (attached.has_definition()) handle_definition(attached.definition());
   handle_map(attached.map());
-  for (auto& [id, partition] : partitions_) partition.handle_resume();
 }
 
 void Session::handle_message(proto::FromReplica& message) {
