@@ -118,7 +118,13 @@ void run_verify_backup(const VerifyBackupArguments& arguments) {
     throw std::runtime_error("the backup is incomplete. It can restore:\n" +
                              verification.description);
   }
-  std::ignore = history::read_erasure_list(get_adjacent_erasure_file(arguments.source));
+  const std::filesystem::path erasure_file = get_adjacent_erasure_file(arguments.source);
+  std::ignore = history::read_erasure_list(erasure_file);
+  if (!std::filesystem::exists(erasure_file)) {
+    std::cerr << fmt::format(
+        "warning: {} does not exist, so a restore needs --erasures or --without-erasures\n",
+        erasure_file.string());
+  }
   std::cout << fmt::format("The checksums are correct. The backup can restore:\n{}\n",
                            verification.description);
 }

@@ -82,6 +82,13 @@ proto::Field& add_field(Field::Visibility visibility, StateSections& state) {
 }
 
 void read_personal_subject(Section& definition, proto::Kind kind, Field& field) {
+  if (const auto key = definition.read_text("entries_personal_to", max_unique_key_byte_count)) {
+    field.set_entries_personal_to(*key);
+    if (key->empty() || field.type() != Field::TYPE_TABLE) {
+      definition.report("entries_personal_to",
+                        "expected a key of the entries of a field of type \"table\"");
+    }
+  }
   const bool is_personal = definition.read_boolean("is_personal").value_or(false);
   if (const auto name = definition.read_text("personal_to", max_unique_key_byte_count);
       name && !name->empty()) {

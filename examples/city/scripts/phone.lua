@@ -54,7 +54,7 @@ end)
 nimbara.on_message("text", function(player, message)
   local inbox = player.fields.inbox
   if #inbox >= MAX_INBOX_SIZE then nimbara.refuse("the inbox is full") end
-  local entry = {from = message.arguments.from, text = message.arguments.text}
+  local entry = {from = message.arguments.from, text = message.arguments.text, sender = message.arguments.sender}
   table.insert(inbox, entry)
   notify(player, ("Text from %d: %s"):format(entry.from, entry.text))
   if #inbox >= MAX_INBOX_SIZE then notify(player, "Your /inbox is full.") end
@@ -86,7 +86,8 @@ nimbara.on_login(function(player)
 end)
 
 nimbara.define_action("inbox", function(player)
-  local inbox = player.fields.inbox
+  local texts = {}
+  for index, entry in ipairs(player.fields.inbox) do texts[index] = {from = entry.from, text = entry.text} end
   player.fields.inbox = {}
-  return inbox
+  return texts
 end)

@@ -7,10 +7,16 @@
 namespace nimbara::game {
 
 // Returns the object's data without the personal data of `characters`, or nothing if it has none.
-// `root` is its outermost holder, or the object itself.
+// `root` is its outermost holder, or the object itself. `offered_items` is as in
+// StaffCommand.Erase.
 [[nodiscard]] std::optional<proto::ObjectData> remove_personal_data(
     const Content& content, const std::set<ObjectId>& characters, const Object& object,
-    ObjectId root);
+    ObjectId root, const std::set<ObjectId>& offered_items = {});
+// Returns the items of which a received offer has a personal field, but not that field's subject.
+[[nodiscard]] std::set<ObjectId> list_offered_items_without_subject(const Content& content,
+                                                                    const Object& object);
+// Returns the characters that the object's `personal_to` fields name.
+[[nodiscard]] std::set<ObjectId> list_subjects(const Content& content, const Object& object);
 
 // Applies remove_personal_data to the actor and its contents, and logs out an erased character.
 // Returns false if further contents need another transaction.

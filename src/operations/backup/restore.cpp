@@ -206,15 +206,20 @@ std::vector<console::Member> invalidate_member_tokens(const storage::Path& conso
   return members.list_members();
 }
 
-void purge_databases(const storage::Path& root, const std::set<ObjectId>& characters,
-                     history::Indexer& indexer) {
-  if (characters.empty()) return;
-  if (!indexer.get_writer().purge_file(characters))
+// The console's copy may be later than the cut, and name characters that the state lacks.
+void purge_databases(const storage::Path& root, std::set<ObjectId> characters,
+                     const history::CityState& state, history::Indexer& indexer) {
+  if (!characters.empty() && !indexer.get_writer().purge_file(characters))
     throw std::runtime_error("another process reads the history of the new cluster");
   const storage::Path console_directory = console::get_console_directory(root);
   if (!std::filesystem::exists(console::get_database_file(console_directory))) return;
-  console::OperationLog(console_directory)
-      .erase_personal_data(characters, history::read_erasure_list(history::get_erasure_file(root)));
+  const history::ErasureList erasures = history::read_erasure_list(history::get_erasure_file(root));
+  const auto& keys = state.get_shards().front().authority.get_state().keys;
+  for (const auto& [character, time_us] : erasures) {
+    if (!keys.has_key(character.id)) characters.insert(character.id);
+  }
+  if (!characters.empty())
+    console::OperationLog(console_directory).erase_personal_data(characters, erasures);
 }
 
 // The list beside a backup may also have the erasures of other cities.
@@ -268,7 +273,7 @@ void write_replicas(storage::FileSystem& file_system, const RestoreOptions& opti
         [&] { return std::uniform_int_distribution<std::uint64_t>()(device); });
     indexer.switch_log(shard, log_id, bytes);
   }
-  purge_databases(directory.get_root(), erased_characters, indexer);
+  purge_databases(directory.get_root(), erased_characters, state, indexer);
   result.erased_character_count = erased_characters.size();
   result.history_gap_count =
       history::HistoryReader(history::get_database_file(history_directory)).read_gaps().size();
@@ -300,6 +305,12 @@ RestoreResult write_cluster_data(storage::FileSystem& file_system,
     result.members = invalidate_member_tokens(console_directory);
   }
   indexer.get_writer().apply_erasures(options.read_erasures());
+  const history::ErasureList further_erasures = list_further_erasures(
+      read_city_erasures(options, state),
+      indexer.get_writer().get_erasure_progress().erased_characters, state, result.latest_time_us);
+  history::extend_erasure_list(history::get_erasure_file(directory.get_root()), further_erasures);
+  for (const auto& [character, erasure_time_us] : further_erasures)
+    indexer.get_writer().erase_character(character.id);
   reconcile_users(indexer.get_writer().get_erasure_progress().erased_characters, state);
   if (time_us) {
     result.later_restrictions =

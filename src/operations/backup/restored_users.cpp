@@ -50,6 +50,26 @@ bool reconcile_row(const std::map<ObjectId, proto::ControllerState>& copies, pro
 
 }  // namespace
 
+// A character that is created during an erasure stays, and shard 0 has marked the others by then.
+history::ErasureList list_further_erasures(const history::ErasureList& erasures,
+                                           const std::set<ObjectId>& erased_characters,
+                                           const history::CityState& state,
+                                           std::int64_t cut_time_us) {
+  const AuthorityState& directory = state.get_shards().front().authority.get_state();
+  history::ErasureList further_erasures;
+  for (const auto& [character, time_us] : erasures) {
+    const std::optional<std::string> account = find_account_name(directory, character.id);
+    if (!account || !erased_characters.contains(character.id) || !has_user(directory, character.id))
+      continue;
+    for (const ObjectId id : read_account(directory, *account).characters) {
+      if (erased_characters.contains(id)) continue;
+      further_erasures[{id, history::compute_account_checksum(*account), character.city_start_us}] =
+          std::max(time_us, cut_time_us);
+    }
+  }
+  return further_erasures;
+}
+
 void reconcile_users(const std::set<ObjectId>& erased_characters, history::CityState& state) {
   const auto get_directory = [&]() -> const AuthorityState& {
     return state.get_shards().front().authority.get_state();

@@ -4,11 +4,13 @@
 
 #include <nlohmann/json.hpp>
 
+#include "authority/state/account_lookup.h"
 #include "core/limits.h"
 #include "game/actions/erasure.h"
 #include "game/transaction/custom_fields.h"
 #include "game/transaction/objects.h"
 #include "operations/console/api_error.h"
+#include "operations/history/database/time_text.h"
 #include "operations/history/follower/city_snapshot.h"
 
 namespace nimbara::console {
@@ -16,12 +18,18 @@ namespace {
 
 constexpr Duration min_pass_interval = 100ms;
 constexpr Duration max_pass_interval = 10min;
+// A request lists its erasure within this time, with the time of its entry in the staff log.
+constexpr Duration mark_check_interval = 1s;
 constexpr Duration command_timeout = 2s;
 // Leaves the rest of the console's action window to the staff's other commands.
 constexpr std::size_t max_in_flight_count = max_action_window * 3 / 4;
 constexpr Duration window_poll_interval = 2ms;
 // Their ids fit one action.
 constexpr std::size_t max_pass_character_count = 256;
+constexpr int max_offered_item_count = 512;
+// A command migrates its target first, unless its node has yet to load the edit. The passes are
+// limited, because a migration may fail for ever.
+constexpr int max_migration_pass_count = 4;
 constexpr auto eraser_name = "local:console";
 
 bool has_reference(const proto::Value& value, const std::set<ObjectId>& characters) {
@@ -38,8 +46,9 @@ bool has_reference(const proto::Value& value, const std::set<ObjectId>& characte
 bool may_become_personal(const game::Content& content, const std::set<ObjectId>& characters,
                          const Object& object) {
   if (!game::needs_migration(content, object) ||
-      std::ranges::none_of(content.find_type(object)->fields(),
-                           &proto::FieldDefinition::has_personal_to)) {
+      std::ranges::none_of(content.find_type(object)->fields(), [](const auto& field) {
+        return field.has_personal_to() || !field.entries_personal_to().empty();
+      })) {
     return false;
   }
   const auto has_subject = [&](const auto& section) {
@@ -52,6 +61,29 @@ bool may_become_personal(const game::Content& content, const std::set<ObjectId>&
          has_subject(game::get_server_state(*object.data));
 }
 
+// Returns those of the keys of `offers` whose copies may concern `characters`.
+std::set<ObjectId> select_personal_items(const game::Content& content,
+                                         const history::CitySnapshot& snapshot,
+                                         const std::set<ObjectId>& characters,
+                                         const std::map<ObjectId, std::vector<ObjectId>>& offers,
+                                         bool includes_unknown_subjects) {
+  std::set<ObjectId> items;
+  if (offers.empty()) return items;
+  for (const auto& [item, recipients] : offers) {
+    if (includes_unknown_subjects) items.insert(item);
+  }
+  snapshot.visit_objects([&](const Object& object, const history::CitySnapshot::Location&) {
+    if (!offers.contains(object.id)) return;
+    const std::set<ObjectId> subjects = game::list_subjects(content, object);
+    if (std::ranges::any_of(subjects, [&](ObjectId id) { return characters.contains(id); })) {
+      items.insert(object.id);
+    } else if (!subjects.empty()) {
+      items.erase(object.id);
+    }
+  });
+  return items;
+}
+
 }  // namespace
 
 void Eraser::run_passes(const std::stop_token& stop) {
@@ -60,12 +92,14 @@ void Eraser::run_passes(const std::stop_token& stop) {
   std::set<ObjectId> previous_characters;
   std::size_t previous_target_count = SIZE_MAX;
   while (sleep_for(min_pass_interval, stop)) {
+    start_marked_erasures();
     review_completed_erasures();
     std::set<ObjectId> characters = history_.get_erasure_progress().unpurged_characters;
     characters.insert(reopened_characters_.begin(), reopened_characters_.end());
     if (std::exchange(previous_characters, characters) != characters) {
       pass_time = {};
       previous_target_count = SIZE_MAX;
+      migration_pass_count_ = 0;
     }
     if (characters.empty() || Instant::clock::now() < pass_time) continue;
     while (characters.size() > max_pass_character_count) characters.erase(characters.begin());
@@ -87,13 +121,42 @@ void Eraser::run_passes(const std::stop_token& stop) {
   }
 }
 
+void Eraser::start_marked_erasures() {
+  if (Instant::clock::now() < mark_check_time_) return;
+  mark_check_time_ = Instant::clock::now() + mark_check_interval;
+  const std::set<ObjectId> listed_characters = history_.get_erasure_progress().erased_characters;
+  const std::set<ObjectId> previous_characters = std::exchange(unlisted_characters_, {});
+  history::ErasureList list;
+  history_.read_state([&](const history::CityState& state) {
+    if (state.get_shards().empty()) return;
+    const AuthorityState& directory = state.get_shards().front().authority.get_state();
+    for (const ObjectId user : directory.metadata.users.list_unsettled_users()) {
+      const proto::UserRow row = directory.metadata.users.find_row(user).value_or(proto::UserRow());
+      for (const proto::UserRow::Character& character : row.characters()) {
+        const ObjectId id{character.id()};
+        if (!character.is_erased() || listed_characters.contains(id)) continue;
+        unlisted_characters_.insert(id);
+        const std::optional<std::string> account = find_account_name(directory, id);
+        if (!account || !previous_characters.contains(id)) continue;
+        list[{id, history::compute_account_checksum(*account)}] =
+            history::to_time_us(WallTime::clock::now());
+      }
+    }
+  });
+  try {
+    if (!list.empty()) history_.start_erasures(list);
+  } catch (const std::exception& error) {
+    spdlog::error("an erasure is not listed yet, and will be retried: {}", error.what());
+  }
+}
+
 void Eraser::review_completed_erasures() {
   std::optional<std::uint64_t> version;
   history_.read_state([&](const history::CityState& state) {
     if (const auto* definition = state.find_definition()) version = definition->version();
   });
   if (version == reviewed_version_) return;
-  migrated_characters_.clear();
+  migration_pass_count_ = 0;
   const history::ErasureProgress progress = history_.get_erasure_progress();
   std::set<ObjectId> characters;
   std::ranges::set_difference(progress.erased_characters, progress.unpurged_characters,
@@ -101,7 +164,9 @@ void Eraser::review_completed_erasures() {
   try {
     if (!characters.empty()) {
       city_.require_current_state();
-      if (!find_targets(characters, /*includes_unmigrated=*/false).empty())
+      if (!find_targets(characters, /*includes_unmigrated=*/true,
+                        /*includes_unknown_subjects=*/false)
+               .empty())
         reopened_characters_.merge(characters);
     }
   } catch (const ApiError&) {
@@ -114,13 +179,12 @@ void Eraser::review_completed_erasures() {
 
 std::size_t Eraser::run_pass(const std::set<ObjectId>& characters, const std::stop_token& stop) {
   city_.require_current_state();
-  // A command migrates its target first. One attempt must do, because a migration may fail for
-  // ever.
-  if (const std::set<ObjectId> targets =
-          find_targets(characters, /*includes_unmigrated=*/migrated_characters_ != characters);
+  if (const Targets targets =
+          find_targets(characters, migration_pass_count_ < max_migration_pass_count,
+                       /*includes_unknown_subjects=*/true);
       !targets.empty()) {
     send_commands(characters, targets, stop);
-    migrated_characters_ = characters;
+    ++migration_pass_count_;
     return targets.size();
   }
   operations_.erase_personal_data(characters, history_.read_erasure_list());
@@ -133,27 +197,34 @@ std::size_t Eraser::run_pass(const std::set<ObjectId>& characters, const std::st
   return 0;
 }
 
-std::set<ObjectId> Eraser::find_targets(const std::set<ObjectId>& characters,
-                                        bool includes_unmigrated) const {
+Eraser::Targets Eraser::find_targets(const std::set<ObjectId>& characters, bool includes_unmigrated,
+                                     bool includes_unknown_subjects) const {
   const game::Content content(city_.get_definition());
-  std::set<ObjectId> targets;
+  Targets targets;
+  std::map<ObjectId, std::vector<ObjectId>> offer_recipients;  // By item.
   std::optional<history::CitySnapshot> snapshot;
   history_.read_state([&](const history::CityState& state) { snapshot.emplace(state); });
   snapshot->visit_objects(
       [&](const Object& object, const history::CitySnapshot::Location& location) {
         if (game::remove_personal_data(content, characters, object, location.root) ||
             (includes_unmigrated && may_become_personal(content, characters, object))) {
-          targets.insert(location.root);
+          targets.try_emplace(location.root);
         }
+        for (const ObjectId item : game::list_offered_items_without_subject(content, object))
+          offer_recipients[item].push_back(object.id);
       });
+  for (const ObjectId item : select_personal_items(content, *snapshot, characters, offer_recipients,
+                                                   includes_unknown_subjects)) {
+    for (const ObjectId recipient : offer_recipients.at(item)) targets[recipient].insert(item);
+  }
   // Target 0 stands for what is in transit: an item, or the notice that frees a key in shard 0.
   const auto& remote_keys = snapshot->get_shards().front().metadata.transfers.remote_keys;
   if (std::ranges::any_of(characters, [&](ObjectId id) { return remote_keys.find(id) != nullptr; }))
-    targets.insert(ObjectId{});
+    targets.try_emplace(ObjectId{});
   return targets;
 }
 
-void Eraser::send_commands(const std::set<ObjectId>& characters, const std::set<ObjectId>& targets,
+void Eraser::send_commands(const std::set<ObjectId>& characters, const Targets& targets,
                            const std::stop_token& stop) {
   Operation operation{.staff_name = eraser_name, .command = "erase_object"};
   proto::StaffCommand& command = *operation.action.mutable_staff();
@@ -161,11 +232,19 @@ void Eraser::send_commands(const std::set<ObjectId>& characters, const std::set<
   command.set_reason("erased");
   for (const ObjectId id : characters) command.mutable_erase()->add_characters(to_number(id));
   // The characters are first, so that they stop adding data.
-  std::vector<ObjectId> ordered_targets(targets.upper_bound(ObjectId{}), targets.end());
+  std::vector<ObjectId> ordered_targets;
+  for (const auto& [target, offered_items] : targets) {
+    if (target != ObjectId{}) ordered_targets.push_back(target);
+  }
   std::ranges::stable_partition(ordered_targets,
                                 [&](ObjectId id) { return characters.contains(id); });
   for (const ObjectId target : ordered_targets) {
     operation.action.set_target(to_number(target));
+    command.mutable_erase()->clear_offered_items();
+    for (const ObjectId item : targets.at(target)) {
+      if (command.erase().offered_items_size() < max_offered_item_count)
+        command.mutable_erase()->add_offered_items(to_number(item));
+    }
     operation.arguments = nlohmann::json{{"id", std::to_string(to_number(target))}}.dump();
     std::ignore = sender_.submit_operation(operation, Instant::clock::now() + command_timeout);
     while (sender_.get_in_flight_count() >= max_in_flight_count &&

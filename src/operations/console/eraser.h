@@ -19,14 +19,20 @@ class Eraser {
       : history_(history), city_(city), operations_(operations), sender_(sender) {}
 
  private:
+  // The roots with personal data, each with its StaffCommand.Erase.offered_items.
+  using Targets = std::map<ObjectId, std::set<ObjectId>>;
+
   void run_passes(const std::stop_token& stop);
+  // Lists the characters that shard 0 has marked, if their request has failed to do that.
+  void start_marked_erasures();
   // Scans the city at the start and after each edit, which may have made further fields personal.
   void review_completed_erasures();
   // Returns the number of roots that had personal data.
   std::size_t run_pass(const std::set<ObjectId>& characters, const std::stop_token& stop);
-  [[nodiscard]] std::set<ObjectId> find_targets(const std::set<ObjectId>& characters,
-                                                bool includes_unmigrated) const;
-  void send_commands(const std::set<ObjectId>& characters, const std::set<ObjectId>& targets,
+  // With `includes_unknown_subjects`, an offer counts if its item no longer shows whom it concerns.
+  [[nodiscard]] Targets find_targets(const std::set<ObjectId>& characters, bool includes_unmigrated,
+                                     bool includes_unknown_subjects) const;
+  void send_commands(const std::set<ObjectId>& characters, const Targets& targets,
                      const std::stop_token& stop);
   // Returns false if it has to stop.
   static bool sleep_for(Duration duration, const std::stop_token& stop);
@@ -37,7 +43,9 @@ class Eraser {
   ActionSender& sender_;
   std::optional<std::uint64_t> reviewed_version_;  // Of the world definition.
   std::set<ObjectId> reopened_characters_;         // Those that the review has to erase again.
-  std::set<ObjectId> migrated_characters_;         // A pass has woken their unmigrated objects.
+  int migration_pass_count_ = 0;                   // The passes that have woken unmigrated objects.
+  std::set<ObjectId> unlisted_characters_;         // Marked at the previous start_marked_erasures.
+  Instant mark_check_time_;
   std::jthread thread_{std::bind_front(&Eraser::run_passes, this)};
 };
 

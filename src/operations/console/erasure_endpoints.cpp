@@ -1,15 +1,12 @@
-#include "game/transaction/objects.h"
 #include "operations/console/api_error.h"
 #include "operations/console/endpoint.h"
 #include "operations/console/eraser.h"
-#include "operations/history/database/time_text.h"
-#include "operations/history/follower/city_state.h"
-#include "protocol/codec/accounts.h"
 
 namespace nimbara::console {
 namespace {
 
 constexpr Duration completion_poll_interval = 50ms;
+constexpr Duration registration_timeout = 5s;
 
 // Waits until the console has every registration that was confirmed before the call.
 void wait_for_registrations(const Backend& backend, Instant deadline) {
@@ -22,45 +19,32 @@ void wait_for_registrations(const Backend& backend, Instant deadline) {
   }
 }
 
-// An earlier erasure that overlapped the creation of a character may have left a gap in the
-// numbers.
-std::set<ObjectId> find_characters(const Backend& backend, const std::string& account,
-                                   Instant deadline) {
-  backend.city.require_current_state();
-  wait_for_registrations(backend, deadline);
-  std::set<ObjectId> characters;
-  backend.history.read_state([&](const history::CityState& state) {
-    for (std::uint32_t number = 1; number <= max_character_number; ++number)
-      characters.insert(
-          state.get_shards().at(0).authority.find_key_owner(make_account_key(account, number)));
-  });
-  characters.erase(ObjectId{});
-  if (characters.empty()) characters.insert(backend.city.resolve_account(account));
-  return characters;
-}
-
-HttpResponse erase_account(Backend& backend, const ApiRequest& request) {
-  const std::string account = request.arguments["account"];
-  const std::set<ObjectId> characters = find_characters(backend, account, request.deadline);
-  for (const ObjectId id : characters) {
-    const auto state = backend.history.find_object(id);
-    const proto::Access access =
-        state
-            ? game::get_controller_state(backend.city.add_user_state(state->object).data()).access()
-            : proto::Access();
-    if (access.is_service()) throw std::invalid_argument("a service account can't be erased");
-    if (access.ban_expiry_wall_time_us() > history::to_time_us(WallTime::clock::now()) &&
-        !request.arguments["ends_ban"]) {
-      throw std::invalid_argument(
-          "the account is banned, and an erasure lets it log in again; set ends_ban to confirm "
-          "that");
-    }
-  }
+Operation save_operation(Backend& backend, const ApiRequest& request,
+                         const std::set<ObjectId>& characters, const std::string& result) {
   Operation operation = request.make_operation();
   operation.arguments = describe_erased_characters(characters);
-  operation.result = success_result;
-  operation =
-      backend.operations.wait_for_result(backend.operations.insert_operation(operation), Instant());
+  operation.result = result;
+  return backend.operations.wait_for_result(backend.operations.insert_operation(operation),
+                                            Instant());
+}
+
+// The user's row orders the erasure with its bans. Once it has the mark, the Eraser completes the
+// erasure even if this request fails.
+HttpResponse erase_account(Backend& backend, const ApiRequest& request) {
+  const std::string account = request.arguments["account"];
+  backend.city.require_current_state();
+  wait_for_registrations(backend, request.deadline);
+  std::set<ObjectId> characters{backend.city.resolve_account(account)};
+  const std::optional<proto::AccountReply> reply =
+      backend.administrator.mark_erasure(account, request.arguments["ends_ban"], request.deadline);
+  if (!reply)
+    return make_operation_response(save_operation(backend, request, characters, unknown_result));
+  if (!reply->refusal().empty()) throw std::invalid_argument(reply->refusal());
+  // Without a character, an earlier erasure has released the last key meanwhile.
+  if (reply->character() != 0) characters = {ObjectId{reply->character()}};
+  for (const std::uint64_t id : reply->other_characters()) characters.insert(ObjectId{id});
+  Operation operation = save_operation(backend, request, characters, success_result);
+  wait_for_registrations(backend, Instant::clock::now() + registration_timeout);
   history::ErasureList list;
   for (const ObjectId id : characters)
     list[{id, history::compute_account_checksum(account)}] = operation.time_us;

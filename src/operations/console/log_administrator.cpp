@@ -12,6 +12,7 @@ constexpr Duration status_timeout = 1s;
 constexpr Duration status_lifetime = 200ms;
 constexpr Duration node_search_timeout = 3s;
 constexpr Duration request_timeout = 5s;
+constexpr Duration erasure_attempt_timeout = 3s;
 
 // Returns the first shard with a serving node of that name.
 std::optional<ShardId> find_node_shard(const CityStatus& statuses, const std::string& node_name) {
@@ -116,6 +117,20 @@ std::optional<proto::DrainNode> LogAdministrator::drain_node(const std::string& 
     has_every_answer = has_every_answer && reply.has_value();
   }
   return has_every_answer ? std::optional(proto::DrainNode()) : std::nullopt;
+}
+
+// The leader drops a request that has waited, so each attempt needs a new client.
+std::optional<proto::AccountReply> LogAdministrator::mark_erasure(const std::string& account,
+                                                                  bool ends_ban, Instant deadline) {
+  proto::ToReplica request;
+  request.mutable_erasure_request()->set_account(account);
+  request.mutable_erasure_request()->mutable_erasure()->set_ends_ban(ends_ban);
+  do {
+    StatusClient client(city_->list_replica_addresses().at(0), credentials_, ShardId{});
+    const auto reply = client.send_request(request, erasure_attempt_timeout);
+    if (reply && reply->has_account_reply()) return reply->account_reply();
+  } while (Instant::clock::now() < deadline);
+  return std::nullopt;
 }
 
 }  // namespace nimbara::console

@@ -20,6 +20,9 @@ class LogAdministrator {
   // Returns the reply of the leader that has the node, or else an empty one; no value if a leader
   // that may have it did not answer, or if the node did not confirm.
   [[nodiscard]] std::optional<proto::DrainNode> drain_node(const std::string& node_name);
+  // Returns no value if shard 0 has not answered by `deadline`. The request may still apply then.
+  [[nodiscard]] std::optional<proto::AccountReply> mark_erasure(const std::string& account,
+                                                                bool ends_ban, Instant deadline);
 
  private:
   // Dials again when the world definition has other addresses.

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "game/actions/erasure.h"
 #include "protocol/codec/accounts.h"
 #include "protocol/data_import.pb.h"
 
@@ -12,6 +13,15 @@ namespace {
 
 // A request of this size takes the leader about 2 ms.
 constexpr std::size_t max_request_key_count = 1'024;
+
+bool has_personal_data(const game::Content& content, const Row& row, ObjectId subject) {
+  proto::CreateRows::Row message;
+  message.ParseFromString(row.objects);
+  return std::ranges::any_of(message.objects(), [&](const proto::Object& object) {
+    return game::remove_personal_data(content, {subject}, from_proto(object), ObjectId{})
+        .has_value();
+  });
+}
 
 class Planner {
  public:
@@ -188,6 +198,24 @@ class Planner {
       errors_.push_back(set_.make_error(
           reference->origin, fmt::format("neither the files nor an earlier import have the {}",
                                          reference->description)));
+    }
+    check_erased_subjects(reply);
+  }
+
+  // No erasure would remove such data, because the account's name no longer selects the character.
+  void check_erased_subjects(const proto::RowReply& references) {
+    std::optional<game::Content> content;
+    for (const std::size_t row_index : plan_.new_row_indexes) {
+      for (const std::uint32_t index : set_.rows[row_index].reference_indexes) {
+        if (!set_.references[index].is_character || !references.lacks_user(static_cast<int>(index)))
+          continue;
+        if (!content) content.emplace(set_.definition);
+        if (!has_personal_data(*content, set_.rows[row_index], ObjectId{first_placeholder + index}))
+          continue;
+        report_row(row_index, fmt::format("a field is personal to the {}, whose user is erased",
+                                          set_.references[index].description));
+        break;
+      }
     }
   }
 

@@ -56,7 +56,7 @@ std::string hash_values(const toml::table& table) {
 }  // namespace
 
 RowReader::RowReader(const proto::WorldDefinition& definition, bool runs_on_create)
-    : definition_(definition), set_{.runs_on_create = runs_on_create} {
+    : definition_(definition), set_{.runs_on_create = runs_on_create, .definition = definition} {
   objects_.add_type(make_character_type(definition.new_character(), content_));
   for (const proto::TypeDefinition& type : content_.get_message().types()) {
     if (type.name() != character_type_name) objects_.add_type(type);
@@ -202,7 +202,8 @@ std::optional<Reference> RowReader::read_reference(Section& section, std::string
     type_name = id.substr(0, separator);
     id.remove_prefix(separator + 1);
   }
-  return Reference{origin_, make_row_key(type_name, id), fmt::format("{} \"{}\"", type_name, id)};
+  return Reference{origin_, make_row_key(type_name, id), fmt::format("{} \"{}\"", type_name, id),
+                   type_name == character_type_name};
 }
 
 std::uint64_t RowReader::read_placeholder(Section& section, std::string_view key) {

@@ -43,6 +43,7 @@ struct Reference {
   Origin origin;  // The origin of its first use.
   std::string row_key;
   std::string description;  // As in `character "17"`.
+  bool is_character = false;
 };
 
 struct RowName {
@@ -60,6 +61,7 @@ struct RowSet {
   std::vector<RowName> accounts;     // The accounts of the characters, in the order of the rows.
   std::vector<RowName> unique_keys;  // The keys of the other roots, and of items.
   bool runs_on_create = false;
+  proto::WorldDefinition definition;  // The one that has checked the rows.
 
   [[nodiscard]] world::ValidationError make_error(Origin origin, std::string cause) const {
     return {file_names[origin.file_index], origin.line, std::move(cause)};

@@ -109,6 +109,10 @@ UPDATE event_sources SET byte_count = event_sources.byte_count - costs.byte_coun
   WHERE id = costs.source;
 DELETE FROM event_costs WHERE (source, sequence) IN (SELECT source, sequence FROM transfer_costs);
 DROP TABLE transfer_costs;
+CREATE TABLE IF NOT EXISTS causes (
+  id INTEGER PRIMARY KEY, object INTEGER NOT NULL, timer TEXT NOT NULL, player INTEGER NOT NULL,
+  UNIQUE (object, timer));
+CREATE INDEX IF NOT EXISTS expiring_causes ON causes (id) WHERE timer IN ('message', 'creation');
 PRAGMA user_version = 5;
 )";
 

@@ -83,7 +83,7 @@ Instant CityFollower::poll() {
         "the replica addresses are those of another shard; expected shard 0's");
   }
   check_leader_starts();
-  Instant deadline = consume_elements() ? environment_.get_time() : Instant::max();
+  Instant deadline = !is_paused_ && consume_elements() ? environment_.get_time() : Instant::max();
   const proto::WorldDefinition* definition = state_.find_definition();
   while (definition != nullptr && std::ssize(links_) < definition->districts_size()) {
     const auto& addresses =

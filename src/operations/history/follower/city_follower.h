@@ -32,6 +32,8 @@ class CityFollower {
 
   // Passes each shard's elements on without waiting for those of other shards.
   void ignore_causal_order() { is_order_causal_ = false; }
+  // While it is paused, the consumer gets no element. The links and the state ages stay current.
+  void set_paused(bool is_paused) { is_paused_ = is_paused; }
   // Call it before the follower is discarded in a process that continues.
   void close_connections();
 
@@ -101,6 +103,7 @@ class CityFollower {
   LogConsumer& consumer_;
   StreamStart start_;
   bool is_order_causal_ = true;
+  bool is_paused_ = false;
   std::deque<ShardLink> links_;
   Instant next_leader_request_time_;
 };

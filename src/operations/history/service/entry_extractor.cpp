@@ -2,7 +2,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "game/actions/presence_queue.h"
 #include "objects/dormant_group.h"
 #include "operations/history/database/container_search.h"
 #include "operations/history/database/stash_ledger.h"
@@ -19,8 +18,6 @@ using Operation = proto::Operation;
 // never dropped, so they get less.
 constexpr std::size_t max_transfer_argument_byte_count = 256;
 constexpr std::size_t max_event_argument_byte_count = 1'024;
-// No transaction consumes an undeliverable message without goods.
-constexpr std::size_t max_tracked_message_count = std::size_t{1} << 20U;
 
 Location make_location(InstanceId instance, Vector3 position) {
   return {instance, to_meters(position.x), to_meters(position.y), to_meters(position.z)};
@@ -348,6 +345,7 @@ void EntryExtractor::observe_operation(const proto::Transaction& transaction,
     std::string mark = make_return_mark(store, MessageId{operation.consume_message().id()});
     if (!mark.empty()) return_marks_[&transaction] = std::move(mark);
   }
+  append_timer_changes(transaction, operation, store, timer_changes_);
   const auto mark = return_marks_.find(&transaction);
   for (Entry& entry : describe_operation(store, operation)) {
     if (entry.is_transfer && mark != return_marks_.end()) entry.payload = mark->second;
@@ -359,9 +357,10 @@ void EntryExtractor::observe_operation(const proto::Transaction& transaction,
   }
 }
 
-std::vector<Entry> EntryExtractor::take_entries(const proto::Batch& batch,
-                                                const ObjectStore& store) {
+std::vector<Entry> EntryExtractor::take_entries(const proto::Batch& batch, const ObjectStore& store,
+                                                CauseTracker* causes) {
   std::vector<Entry> entries;
+  auto next_timer = timer_changes_.cbegin();
   std::int64_t derived_count = 0;
   std::int64_t event_count = 0;
   for (int index = 0; index < batch.transactions_size(); ++index) {
@@ -377,9 +376,15 @@ std::vector<Entry> EntryExtractor::take_entries(const proto::Batch& batch,
       entry.ordinal = event_count++;
       locate_entry(store, ObjectId{transaction.actor()}, entry);
     }
-    const ObjectId causing_player = track_causing_player(transaction, store);
-    if (entries.size() == first_index) continue;
     const bool is_actor_player = is_player(store, ObjectId{transaction.actor()});
+    ObjectId causing_player{is_actor_player ? transaction.actor() : 0};
+    const auto first_timer = next_timer;
+    while (next_timer != timer_changes_.cend() && next_timer->transaction == &transaction)
+      ++next_timer;
+    if (causes != nullptr)
+      causing_player =
+          causes->track_transaction(transaction, causing_player, {first_timer, next_timer});
+    if (entries.size() == first_index) continue;
     // The arguments of the events, and of the transfers.
     std::array<std::optional<std::string>, 2> arguments;
     for (Entry& entry : std::span(entries).subspan(first_index)) {
@@ -401,38 +406,9 @@ std::vector<Entry> EntryExtractor::take_entries(const proto::Batch& batch,
   return entries;
 }
 
-ObjectId EntryExtractor::track_causing_player(const proto::Transaction& transaction,
-                                              const ObjectStore& store) {
-  if (causing_players_.size() > max_tracked_message_count) causing_players_.clear();
-  // An object without on_create stays listed.
-  if (creating_players_.size() > max_tracked_message_count) creating_players_.clear();
-  const ObjectId actor{transaction.actor()};
-  ObjectId player = is_player(store, actor) ? actor : ObjectId{};
-  if (const auto creator = creating_players_.find(actor);
-      creator != creating_players_.end() && transaction.action() == game::create_transaction_name) {
-    player = creator->second;
-    creating_players_.erase(creator);
-  }
-  for (const Operation& operation : transaction.operations()) {
-    if (!operation.has_consume_message()) continue;
-    const auto cause = causing_players_.find(MessageId{operation.consume_message().id()});
-    if (cause == causing_players_.end()) continue;
-    player = cause->second;
-    if (!operation.consume_message().is_refused()) causing_players_.erase(cause);
-  }
-  for (const Operation& operation : transaction.operations()) {
-    if (player != ObjectId{} && operation.has_send_message()) {
-      causing_players_[MessageId{operation.send_message().id()}] = player;
-    }
-    const proto::Object& created = operation.create().object();
-    if (player != ObjectId{} && operation.has_create() && created.holder() == 0)
-      creating_players_[ObjectId{created.id()}] = player;
-  }
-  return player;
-}
-
 void EntryExtractor::drop_entries() {
   entries_.clear();
+  timer_changes_.clear();
   return_marks_.clear();
 }
 

@@ -3,6 +3,7 @@
 
 #include "authority/apply/authority.h"
 #include "operations/history/database/entry.h"
+#include "operations/history/service/cause_tracker.h"
 
 namespace nimbara::history {
 
@@ -18,9 +19,9 @@ class EntryExtractor {
   void observe_operation(const proto::Transaction& transaction, const proto::Operation& operation,
                          const ObjectStore& store);
   // Returns the entries of the accepted `batch` in order, without their log position and time.
-  // `store` is the state after it.
-  [[nodiscard]] std::vector<Entry> take_entries(const proto::Batch& batch,
-                                                const ObjectStore& store);
+  // `store` is the state after it. Without `causes`, only an actor counts as the causing player.
+  [[nodiscard]] std::vector<Entry> take_entries(const proto::Batch& batch, const ObjectStore& store,
+                                                CauseTracker* causes = nullptr);
   void drop_entries();
 
  private:
@@ -29,15 +30,8 @@ class EntryExtractor {
     Entry entry;
   };
 
-  // Returns Entry::causing_player for `transaction`, and passes it on to the messages that it
-  // sends and the roots that it creates.
-  ObjectId track_causing_player(const proto::Transaction& transaction, const ObjectStore& store);
-
   std::vector<DerivedEntry> entries_;
-  // The causing players of the pending messages. It is not saved: without an element, the handler's
-  // actor is charged.
-  HashMap<MessageId, ObjectId> causing_players_;
-  HashMap<ObjectId, ObjectId> creating_players_;  // Likewise for the on_create of new roots.
+  std::vector<TimerChange> timer_changes_;
   // The payloads of the transactions that execute a staff return.
   HashMap<const proto::Transaction*, std::string> return_marks_;
 };

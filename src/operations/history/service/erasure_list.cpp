@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -32,6 +33,25 @@ Integer parse_hexadecimal(const char* name, const std::string& text) {
         "{} must have {} hexadecimal digits; the list is truncated or damaged", name, digit_count));
   }
   return value;
+}
+
+// Appends all of `text` or nothing, since a truncated line would make the list unreadable.
+void append_text(const std::filesystem::path& file, const std::string& text) {
+  const auto throw_error = [&](int error) {
+    throw std::system_error(error, std::generic_category(), "can't write " + file.string());
+  };
+  const int descriptor =
+      ::open(file.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, list_file_mode);
+  const std::unique_ptr<FILE, int (*)(FILE*)> stream(
+      descriptor < 0 ? nullptr : ::fdopen(descriptor, "a"), std::fclose);
+  if (!stream) throw_error(errno);
+  std::ignore = ::flock(descriptor, LOCK_EX);  // Backups may share the list.
+  const off_t previous_size = ::lseek(descriptor, 0, SEEK_END);
+  const ssize_t byte_count = ::write(descriptor, text.data(), text.size());
+  if (byte_count == std::ssize(text) && ::fsync(descriptor) == 0) return;
+  const int error = byte_count >= 0 && byte_count < std::ssize(text) ? ENOSPC : errno;
+  if (::ftruncate(descriptor, previous_size) == 0) std::ignore = ::fsync(descriptor);
+  throw_error(error);
 }
 
 }  // namespace
@@ -92,6 +112,7 @@ void extend_erasure_list(const std::filesystem::path& file, const ErasureList& a
   std::string text;
   for (const auto& [character, time_us] : additions) {
     if (list.contains(character)) continue;
+    // A line starts with its newline, so it never continues a line that an editor has saved.
     text += fmt::format("\n{} {} {:08x}", format_time(time_us), to_number(character.id),
                         character.account_checksum);
     if (character.city_start_us != 0)
@@ -100,15 +121,7 @@ void extend_erasure_list(const std::filesystem::path& file, const ErasureList& a
   // Release 0.5.0 has created it with the default mode. Only its owner can change that.
   std::ignore = ::chmod(file.c_str(), list_file_mode);
   if (text.empty() && std::filesystem::exists(file)) return;
-  // A line starts with its newline, so an append never continues a line that an editor has saved.
-  const int descriptor =
-      ::open(file.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, list_file_mode);
-  const std::unique_ptr<FILE, int (*)(FILE*)> stream(
-      descriptor < 0 ? nullptr : ::fdopen(descriptor, "a"), std::fclose);
-  if (!stream || ::write(descriptor, text.data(), text.size()) != std::ssize(text) ||
-      ::fsync(descriptor) != 0) {
-    throw std::system_error(errno, std::generic_category(), "can't write " + file.string());
-  }
+  append_text(file, text);
   storage::PosixFileSystem().sync_directory(std::filesystem::absolute(file).parent_path());
 }
 

@@ -123,6 +123,11 @@ std::int64_t HistoryWriter::read_latest_entry_time_us() {
   return database_.query_integer("SELECT max(time_us) FROM entries");
 }
 
+CauseTracker& HistoryWriter::open_causes() {
+  begin_transaction();
+  return causes_;
+}
+
 void HistoryWriter::add_gap(const Gap& gap) {
   begin_transaction();
   database_.prepare("INSERT INTO gaps VALUES (?,?,?,?,?)")
@@ -179,6 +184,7 @@ void HistoryWriter::prune_movement(const Retention& retention, std::int64_t now_
 void HistoryWriter::prune_events(const Retention& retention) {
   begin_transaction();
   budget_.drop_excess(retention);
+  causes_.drop_old_causes();
 }
 
 void HistoryWriter::skip_sequences(std::uint64_t sequence) {

@@ -6,6 +6,7 @@
 #include "operations/history/database/queries.h"
 #include "operations/history/database/sqlite.h"
 #include "operations/history/database/stash_ledger.h"
+#include "operations/history/service/cause_tracker.h"
 #include "operations/history/service/configuration.h"
 #include "operations/history/service/event_budget.h"
 #include "operations/history/service/history_eraser.h"
@@ -34,6 +35,8 @@ class HistoryWriter {
   void add_dropped_event(const Entry& event);
   // Ignores an object whose key is known. Raises `time_us` above that of the key's earlier owners.
   void add_key(ObjectId object, const std::string& key, std::int64_t time_us);
+  // Its changes belong to the open transaction.
+  [[nodiscard]] CauseTracker& open_causes();
   void add_gap(const Gap& gap);
   void extend_last_gap(ShardId shard, std::int64_t min_end_us);
   void add_failed_node(const FailedNode& node);
@@ -84,6 +87,7 @@ class HistoryWriter {
   Statement insert_movement_;
   StashLedger stashes_;
   EventBudget budget_;
+  CauseTracker causes_{database_};
   HistoryEraser eraser_{database_};
   std::int64_t movement_byte_count_;
   std::uint64_t last_sequence_;

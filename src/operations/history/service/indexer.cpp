@@ -288,7 +288,9 @@ void Indexer::write_entries(ShardId shard, const proto::Record& record, const Ap
   };
   const ObjectStore& store = state.authority.get_store();
   visit_log_creations(record, result, store, write_entry);
-  for (Entry& entry : extractor_.take_entries(record.session_record().batch(), store)) {
+  const proto::Batch& batch = record.session_record().batch();
+  for (Entry& entry : extractor_.take_entries(
+           batch, store, batch.transactions().empty() ? nullptr : &writer_.open_causes())) {
     write_entry(std::move(entry));
   }
 }

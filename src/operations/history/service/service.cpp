@@ -18,6 +18,9 @@ namespace {
 constexpr Duration commit_interval = 250ms;
 constexpr Duration idle_commit_interval = 1s;  // When only the cursors have moved.
 constexpr Duration shutdown_delay = 300ms;     // Reads the last records of a city that is stopping.
+constexpr Duration purge_poll_interval = 10ms;
+// After it a PresentState answers the queries, whose start costs a copy of the city's state.
+constexpr Duration max_purge_pause = 1s;
 constexpr Duration max_leader_silence = 10s;
 constexpr std::uint64_t caught_up_entry_count = 256;
 
@@ -144,8 +147,10 @@ class HistoryService::Implementation final : public FollowerProcess {
   }
 
   Instant poll() override {
+    if (purge_ && purge_->task.wait_for(0s) == std::future_status::ready) finish_purge();
     std::unique_lock lock(mutex_);
     const Instant deadline = std::min({follower_.poll(), poll_present_state()});
+    if (purge_) return std::min(deadline, host_.get_time() + purge_poll_interval);
     // Serializing the state only reads it, but a reader may unpack a dormant object.
     for (ShardId shard{}; to_number(shard) < follower_.get_shard_count();
          shard = get_successor(shard)) {
@@ -166,6 +171,12 @@ class HistoryService::Implementation final : public FollowerProcess {
  private:
   friend class HistoryService;
 
+  struct Purge {
+    std::future<void> task;
+    std::shared_ptr<std::promise<void>> result;
+    Instant start_time;
+  };
+
   CityFollower& get_follower() override { return follower_; }
 
   [[nodiscard]] CityState& get_present_state() { return present_ ? present_->get_state() : state_; }
@@ -185,13 +196,15 @@ class HistoryService::Implementation final : public FollowerProcess {
     if (!present_ && follower_.is_stalled()) {
       spdlog::warn("the history waits for a record of a shard that does not answer");
       present_.emplace(host_, follower_, state_);
-    } else if (present_ && !follower_.is_stalled() && has_reached_present_state(0)) {
+    } else if (!present_ && purge_ && host_.get_time() >= purge_->start_time + max_purge_pause) {
+      present_.emplace(host_, follower_, state_);
+    } else if (present_ && !purge_ && !follower_.is_stalled() && has_reached_present_state(0)) {
       present_->get_follower().close_connections();
       present_.reset();
     }
     // The two followers poll at different times, so the copy pauses to be reached.
     if (!present_ ||
-        (!follower_.is_blocked() && has_reached_present_state(caught_up_entry_count))) {
+        (!purge_ && !follower_.is_blocked() && has_reached_present_state(caught_up_entry_count))) {
       return Instant::max();
     }
     const Instant deadline = present_->get_follower().poll();
@@ -232,14 +245,41 @@ class HistoryService::Implementation final : public FollowerProcess {
     erasure_progress_ = indexer_.get_writer().get_erasure_progress();
   }
 
-  void purge_files(const std::set<ObjectId>& characters) {
+  // Only the purge's thread uses the writer until finish_purge.
+  void start_purge(const std::set<ObjectId>& characters,
+                   const std::shared_ptr<std::promise<void>>& result) try {
     for (ShardId shard{}; to_number(shard) < follower_.get_shard_count();
          shard = get_successor(shard)) {
       const std::lock_guard lock(mutex_);
       indexer_.write_checkpoint(shard);
     }
-    if (!indexer_.get_writer().purge_file(characters))
-      throw std::runtime_error("a reader of history.sqlite keeps its write-ahead log in use");
+    const auto purge_file = [this, characters] {
+      if (!indexer_.get_writer().purge_file(characters))
+        throw std::runtime_error("a reader of history.sqlite keeps its write-ahead log in use");
+    };
+    purge_ = {std::async(std::launch::async, purge_file), result, host_.get_time()};
+    follower_.set_paused(true);
+    host_.request_poll();
+  } catch (const std::exception&) {
+    result->set_exception(std::current_exception());
+  }
+
+  void finish_purge() {
+    Purge purge = *std::exchange(purge_, std::nullopt);
+    follower_.set_paused(false);
+    erase_characters(std::exchange(deferred_erasures_, {}));
+    try {
+      purge.task.get();
+      purge.result->set_value();
+    } catch (const std::exception&) {
+      purge.result->set_exception(std::current_exception());
+    }
+  }
+
+  void erase_characters(const ErasureList& list) {
+    if (purge_) return deferred_erasures_.insert(list.begin(), list.end());
+    for (const auto& [character, time_us] : list)
+      indexer_.get_writer().erase_character(character.id);
     commit();
   }
 
@@ -308,6 +348,8 @@ class HistoryService::Implementation final : public FollowerProcess {
   std::set<ShardId> registered_shards_;
   std::deque<WebhookSender> webhooks_;
   std::map<std::string, std::uint64_t> saved_sequences_;  // By webhook.
+  std::optional<Purge> purge_;
+  ErasureList deferred_erasures_;  // Those that have begun during purge_.
   Instant last_commit_time_;
   Instant shutdown_time_ = Instant::max();
   bool is_finished_ = false;
@@ -387,11 +429,7 @@ void HistoryService::start_erasures(const ErasureList& additions) const {
     }
   });
   extend_erasure_list(service.options_.erasure_file, list);
-  service.loop_.post([&service, list] {
-    for (const auto& [character, time_us] : list)
-      service.indexer_.get_writer().erase_character(character.id);
-    service.commit();
-  });
+  service.loop_.post([&service, list] { service.erase_characters(list); });
 }
 
 ErasureList HistoryService::read_erasure_list() const {
@@ -410,10 +448,9 @@ ErasureProgress HistoryService::get_erasure_progress() const {
 
 void HistoryService::purge_files(const std::set<ObjectId>& characters) const {
   Implementation& service = *implementation_;
-  const auto task = std::make_shared<std::packaged_task<void()>>(
-      [&service, characters] { service.purge_files(characters); });
-  std::future<void> result = task->get_future();
-  service.loop_.post([task] { (*task)(); });
+  const auto promise = std::make_shared<std::promise<void>>();
+  std::future<void> result = promise->get_future();
+  service.loop_.post([&service, characters, promise] { service.start_purge(characters, promise); });
   while (result.wait_for(commit_interval) != std::future_status::ready) check_running();
   result.get();
 }

@@ -84,8 +84,8 @@ class HistoryService {
   void start_erasures(const ErasureList& additions) const;
   [[nodiscard]] ErasureList read_erasure_list() const;
   [[nodiscard]] ErasureProgress get_erasure_progress() const;
-  // Rewrites the saved states and the database, while the service reads no record. Call it once the
-  // city has no personal data of `characters`. Throws std::runtime_error.
+  // Rewrites the saved states and the database, which is stalled meanwhile. Call it once the city
+  // has no personal data of `characters`. Calls must not overlap. Throws std::runtime_error.
   void purge_files(const std::set<ObjectId>& characters) const;
 
   // Rethrows the error that has stopped the service, if any. The host should then exit.
