@@ -4,7 +4,11 @@
 #include <cstdlib>
 #include <fstream>
 
+#include "game/transaction/objects.h"
+#include "protocol/codec/conversions.h"
+#include "protocol/content.pb.h"
 #include "tests/simulator/fault_injector.h"
+#include "tests/simulator/racing_users.h"
 #include "tests/simulator/random_workload.h"
 
 namespace nimbara {
@@ -75,27 +79,63 @@ void write_requested_dump(const SimulatedCity& city) {
   }
 }
 
+proto::CreateWorld add_users(const CrowdedWorld& world, std::uint64_t seed) {
+  proto::CreateWorld record = world.get_record();
+  proto::WorldDefinition& definition = *record.mutable_definition();
+  definition.mutable_player_limits()->set_max_character_count(3);
+  definition.mutable_player_limits()->set_max_online_character_count(1 + seed % 2);
+  *definition.mutable_new_character() = game::make_character({}, {}, /*balance=*/100).data();
+  std::mt19937_64 random(seed);
+  for (int index = 0; index < 8; ++index) {
+    *definition.add_spawn_points() = to_proto(index % 4 == 3 ? world.make_outlying_pose(random())
+                                                             : world.make_crowd_pose(random()));
+  }
+  proto::Content content;
+  content.ParseFromString(definition.content());
+  proto::Script& script = *content.add_scripts();
+  script.set_name("scripts/users.lua");
+  script.set_source(RacingUsers::login_script);
+  definition.set_content(content.SerializeAsString());
+  return record;
+}
+
+void run_with_users(UserCity& city, RacingUsers& users, Duration duration) {
+  Scheduler& scheduler = city.cluster.get_scheduler();
+  for (const Instant end_time = scheduler.get_time() + duration; scheduler.get_time() < end_time;) {
+    users.start_operation();
+    city.cluster.run_for(scheduler.draw_duration(0ms, 120ms));
+  }
+}
+
 }  // namespace
 
 std::size_t get_seed_shard_count(std::uint64_t seed) { return std::size_t{1} << (seed % 3); }
 
-RandomRunResult simulate_random_run(std::uint64_t seed) {
+RandomRunResult simulate_random_run(std::uint64_t seed, bool has_users) {
   const CrowdedWorld world(seed, get_seed_shard_count(seed));
-  SimulatedCity city(seed, world.get_record(), draw_city_options(seed));
+  UserCity city(seed, has_users ? add_users(world, seed) : world.get_record(),
+                draw_city_options(seed));
+  std::optional<RacingUsers> users;
+  if (has_users) users.emplace(city);
   RandomWorkload workload(city, world);
   FaultInjector faults(city);
   Scheduler& scheduler = city.cluster.get_scheduler();
 
-  city.cluster.run_for(scheduler.draw_duration(0s, 3s));
+  const auto run_for = [&](Duration duration) {
+    users ? run_with_users(city, *users, duration) : city.cluster.run_for(duration);
+  };
+  run_for(scheduler.draw_duration(0s, 3s));
   const Instant fault_phase_end = scheduler.get_time() + fault_phase_duration;
   const Duration max_fault_gap = scheduler.draw_duration(300ms, 3s);
   while (scheduler.get_time() < fault_phase_end) {
     faults.inject_fault();
-    city.cluster.run_for(scheduler.draw_duration(0s, max_fault_gap));
+    run_for(scheduler.draw_duration(0s, max_fault_gap));
   }
   faults.heal();
   city.cluster.run_for(1s);
   workload.stop();
+  const std::vector<std::string> user_violations =
+      users ? users->finish_operations() : std::vector<std::string>();
 
   RandomRunResult result{.violations = city.drain_and_check(
                              [&] { return workload.get_accounting().describe_imbalance(); }),
@@ -106,6 +146,13 @@ RandomRunResult simulate_random_run(std::uint64_t seed) {
   }
   result.violations.insert(result.violations.end(), faults.get_violations().begin(),
                            faults.get_violations().end());
+  std::ranges::copy(user_violations, std::back_inserter(result.violations));
+  if (users && result.violations.empty()) {
+    UserModelReport report = check_user_model(city);
+    result.violations = std::move(report.violations);
+    result.event_counts["erasure"] = report.erasure_count;
+    result.event_counts["replacement"] = report.replacement_count;
+  }
   write_requested_dump(city);
   return result;
 }

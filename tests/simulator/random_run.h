@@ -19,6 +19,7 @@ struct RandomRunResult {
 // Returns 1, 2 and 4 for consecutive seeds.
 [[nodiscard]] std::size_t get_seed_shard_count(std::uint64_t seed);
 
-[[nodiscard]] RandomRunResult simulate_random_run(std::uint64_t seed);
+// With `has_users`, the operations of RacingUsers run amid the crowd.
+[[nodiscard]] RandomRunResult simulate_random_run(std::uint64_t seed, bool has_users = false);
 
 }  // namespace nimbara

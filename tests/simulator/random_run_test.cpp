@@ -10,8 +10,8 @@
 namespace nimbara {
 namespace {
 
-RandomRunResult expect_clean_run(std::uint64_t seed) {
-  RandomRunResult result = simulate_random_run(seed);
+RandomRunResult expect_clean_run(std::uint64_t seed, bool has_users = false) {
+  RandomRunResult result = simulate_random_run(seed, has_users);
   EXPECT_TRUE(result.violations.empty()) << fmt::format(
       "seed {}: {}\n{}", seed, fmt::join(result.violations, "\n"), result.fault_description);
   return result;
@@ -65,6 +65,24 @@ TEST_P(RandomFaultsTest, ViolateNoPromise) {
   for (const std::string& name : names) {
     EXPECT_GT(event_counts[name], 0U) << name << " is not exercised";
   }
+}
+
+// It has a tenth of the seeds.
+TEST_P(RandomFaultsTest, ViolateNoPromiseWithRacingUsers) {
+  constexpr std::uint64_t default_seed_count = 300;
+  const std::uint64_t first_seed = read_environment_number("NIMBARA_FIRST_SEED", 1);
+  const std::uint64_t seed_count =
+      read_environment_number("NIMBARA_SEED_COUNT", default_seed_count);
+  std::map<std::string, std::size_t> event_counts;
+  for (std::uint64_t seed = first_seed; seed < first_seed + std::max(seed_count / 10, 3UL);
+       ++seed) {
+    if (get_seed_shard_count(seed) != GetParam()) continue;
+    for (const auto& [name, count] : expect_clean_run(seed, /*has_users=*/true).event_counts)
+      event_counts[name] += count;
+  }
+  if (seed_count < default_seed_count) return;
+  for (const char* name : {"erasure", "replacement", "delete_character", "copy_user"})
+    EXPECT_GT(event_counts[name], 0U) << name << " is not exercised";
 }
 
 INSTANTIATE_TEST_SUITE_P(Simulator, RandomFaultsTest, testing::Values(1, 2, 4),

@@ -112,7 +112,7 @@ class StaffTest : public testing::Test {
   }
 
   WorldBuilder builder_ = make_uniform_world();
-  ObjectId service_ = builder_.add_character(make_pose(10, 10), 0);
+  ObjectId service_ = builder_.add_service_character(make_pose(10, 10));
   ObjectId witness_ = builder_.add_character(make_pose(12, 10), 0);
   ObjectId suspect_ = builder_.add_character(make_pose(480, 480), 100);
   ObjectId loot_ = builder_.add_item(suspect_, 1);

@@ -59,6 +59,7 @@ proto::CreateWorld make_world(const UserCityOptions& options) {
 void UserClient::handle_connection_event(const ConnectionEvent& event) {
   if (event.type == ConnectionEvent::Type::logged_in)
     character = host->get_process<Client>()->get_character();
+  if (event.type == ConnectionEvent::Type::login_waiting) wait_cause = event.detail;
   end_reason = event.end_reason;
   end_detail = event.detail;
 }
@@ -177,6 +178,27 @@ void UserCity::change_limits(const std::string& limits) {
       host.get_process<SimulatedAdministrator>()->send_request({}, request);
     });
     return get_leader_state({}).get_metadata().definition->version() == definition.version();
+  });
+}
+
+void UserCity::request_erasure(const std::string& account, bool ends_ban) {
+  if (administrator_ == nullptr) {
+    std::vector<std::string> addresses;
+    for (const Replica& replica : replicas) {
+      if (replica.shard == ShardId{}) addresses.push_back(replica.options.address);
+    }
+    administrator_ = &cluster.add_host("console", Role::administrator);
+    administrator_->start([addresses](Environment& environment) {
+      return std::make_unique<SimulatedAdministrator>(
+          environment, std::vector<std::vector<std::string>>{addresses});
+    });
+    cluster.run_for(100ms);
+  }
+  proto::ToReplica request;
+  request.mutable_erasure_request()->set_account(account);
+  request.mutable_erasure_request()->mutable_erasure()->set_ends_ban(ends_ban);
+  administrator_->post([this, request] {
+    administrator_->get_process<SimulatedAdministrator>()->send_request({}, request);
   });
 }
 

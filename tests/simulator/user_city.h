@@ -23,6 +23,7 @@ struct UserClient final : ClientObserver {
   std::optional<proto::ActionResult> last_result;
   SessionEndReason end_reason = SessionEndReason::none;
   std::string end_detail;
+  std::string wait_cause;  // From the event login_waiting.
 };
 
 struct UserCityOptions {
@@ -38,6 +39,8 @@ class UserCity : public SimulatedCity {
   static constexpr std::int64_t initial_balance = 100;
 
   UserCity(std::uint64_t seed, const UserCityOptions& options);
+  UserCity(std::uint64_t seed, const proto::CreateWorld& world, const CityOptions& options)
+      : SimulatedCity(seed, world, options) {}
   ~UserCity();
 
   // Throws after 30 s.
@@ -64,6 +67,8 @@ class UserCity : public SimulatedCity {
   // `command` is the type of a StaffCommand in Protobuf text format.
   void run_staff_command(ObjectId target, const std::string& command);
   void change_limits(const std::string& limits);
+  // Sends it once; it is lost while shard 0 has no leader.
+  void request_erasure(const std::string& account, bool ends_ban);
   [[nodiscard]] Object find_character(ObjectId id);
 
   struct OnlinePeaks {
@@ -79,6 +84,7 @@ class UserCity : public SimulatedCity {
 
   std::deque<UserClient> clients_;
   UserClient* staff_ = nullptr;
+  SimulatedHost* administrator_ = nullptr;
 };
 
 }  // namespace nimbara

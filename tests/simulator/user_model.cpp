@@ -45,7 +45,9 @@ class UserModel {
     std::int64_t last_ban_sequence = 0;
     std::int64_t last_unban_sequence = 0;
     bool has_confirmed_ban = false;
-    bool is_erased = false;  // The account may belong to a new user since.
+    bool is_erased = false;     // The account may belong to a new user since.
+    bool may_lose_ban = false;  // An erasure had no mark.
+    std::set<ObjectId> approved_characters;
   };
 
   template <typename... Arguments>
@@ -59,6 +61,11 @@ class UserModel {
     for (const proto::DumpEntry& entry : city_.get_log().get_dump()) {
       if (!entry.has_record()) continue;
       directory.apply(LogIndex{entry.index()}, entry.record());
+      proto::UserRow row;
+      row.ParseFromString(entry.record().change_user().row());
+      for (const proto::UserRow::Character& character : row.characters()) {
+        if (character.is_erased()) marked_characters_.insert(ObjectId{character.id()});
+      }
       const std::string& key = entry.record().claim_key().key();
       const std::optional<AccountKey> parsed = parse_account_key(key);
       if (!parsed || entry.verdict() != proto::VERDICT_ACCEPTED) continue;
@@ -69,9 +76,11 @@ class UserModel {
 
   void apply_transaction(const proto::Transaction& transaction) {
     for (const proto::Operation& operation : transaction.operations()) {
+      if (!accounts_.contains(ObjectId{transaction.actor()})) break;
       if (operation.has_change_login()) change_login(operation.change_login(), transaction);
       if (operation.has_release_key()) ++report_.erasure_count;
     }
+    if (accounts_.contains(ObjectId{transaction.actor()})) check_replacement(transaction);
     for (const proto::Event& event : transaction.events()) {
       proto::Value payload;
       payload.ParseFromString(event.payload());
@@ -98,6 +107,33 @@ class UserModel {
     }
   }
 
+  // A login ends another character's session only after its trial, which has no other effect.
+  void check_replacement(const proto::Transaction& transaction) {
+    const ObjectId id{transaction.actor()};
+    User& user = users_.at(accounts_.at(id));
+    const bool has_login = std::ranges::any_of(transaction.operations(), [](const auto& operation) {
+      return operation.change_login().nonce() != 0;
+    });
+    expect(has_login ||
+               std::ranges::count(transaction.events(), "login_check", &proto::Event::name) == 0,
+           "before_login of character {} has an effect without a login", to_number(id));
+    for (const proto::Operation& operation : transaction.operations()) {
+      proto::ControllerState state;
+      if (!operation.update().has_controller_state() ||
+          ObjectId{operation.update().object()} != id ||
+          !state.ParseFromString(operation.update().controller_state())) {
+        continue;
+      }
+      const proto::UserState previous = std::exchange(user_states_[id], state.user());
+      if (previous.approved_nonce() != state.user().approved_nonce())
+        user.approved_characters.insert(id);
+      if (previous.replaced_login_epoch() == state.user().replaced_login_epoch()) continue;
+      ++report_.replacement_count;
+      expect(user.approved_characters.size() > user.approved_characters.count(id),
+             "the session of character {} is replaced without an approved login", to_number(id));
+    }
+  }
+
   void change_login(const proto::Operation::ChangeLogin& change,
                     const proto::Transaction& transaction) {
     const ObjectId id{change.character()};
@@ -108,8 +144,9 @@ class UserModel {
     ++report_.login_count;
     user.online_characters.insert(id);
     expect(!user.deleted_characters.contains(id), "deleted character {} logs in", to_number(id));
+    expect(user.may_lose_ban || !user.has_confirmed_ban,
+           "character {} logs in after a confirmed ban", to_number(id));
     if (user.is_erased) return;
-    expect(!user.has_confirmed_ban, "character {} logs in after a confirmed ban", to_number(id));
     expect(user.online_characters.size() <= get_max_online_character_count(limits_),
            "character {} exceeds max_online_character_count", to_number(id));
   }
@@ -121,7 +158,12 @@ class UserModel {
     User& user = users_.at(accounts_.at(target));
     running_commands_.insert(sequence);
     if (command == "ban") user.last_ban_sequence = sequence;
-    if (command == "erase") user.is_erased = true;
+    if (command == "erase") {
+      const bool is_marked = get_field(payload, "reason").text() == marked_erasure_reason;
+      user.is_erased = true;
+      user.may_lose_ban |= !is_marked;
+      if (is_marked) ++report_.marked_erasure_count;
+    }
     if (command == "undelete") ++undeletion_counts_[target];
     if (command != "unban") return;
     user.last_unban_sequence = sequence;
@@ -135,9 +177,10 @@ class UserModel {
     User& user = users_.at(accounts_.at(target));
     expect(running_commands_.erase(sequence) == 1, "command {} has a second outcome", sequence);
     if (command == "undelete") --undeletion_counts_[target];
-    if (command != "ban" || user.is_erased) return;
-    expect(get_field(payload, "result").integer() == proto::RESULT_OK, "ban {} fails", sequence);
-    if (user.last_unban_sequence > sequence) return;
+    if (command != "ban" || user.may_lose_ban) return;
+    const bool is_confirmed = get_field(payload, "result").integer() == proto::RESULT_OK;
+    expect(is_confirmed || marked_characters_.contains(target), "ban {} fails", sequence);
+    if (!is_confirmed || user.last_unban_sequence > sequence) return;
     user.has_confirmed_ban = true;
     ++report_.confirmed_ban_count;
     expect(user.online_characters.empty(), "ban {} is confirmed while its user is online",
@@ -148,6 +191,9 @@ class UserModel {
     const AccountState state = read_account(city_.get_leader_state({}).get_state(), account);
     const UserTable& table = city_.get_leader_state({}).get_metadata().users;
     expect(state.is_row_complete(), "the row of {} lacks a character", account);
+    expect(user.may_lose_ban || !user.has_confirmed_ban ||
+               state.row.access().ban_expiry_wall_time_us() != 0,
+           "{} has lost a confirmed ban", account);
     std::size_t undeleted_count = 0;
     for (const ObjectId id : user.characters) {
       const Object character = city_.find_character(id);
@@ -179,8 +225,10 @@ class UserModel {
       city_.get_leader_state({}).get_metadata().definition->player_limits();
   std::map<ObjectId, std::string> accounts_;
   std::map<std::string, User> users_;
-  std::set<std::int64_t> running_commands_;    // By action sequence.
-  std::map<ObjectId, int> undeletion_counts_;  // The commands without an outcome.
+  std::map<ObjectId, proto::UserState> user_states_;  // The latest saved ones.
+  std::set<ObjectId> marked_characters_;              // At any time of the run.
+  std::set<std::int64_t> running_commands_;           // By action sequence.
+  std::map<ObjectId, int> undeletion_counts_;         // The commands without an outcome.
   UserModelReport report_;
 };
 

@@ -22,6 +22,15 @@ ObjectId WorldBuilder::add_character(const Pose& pose, std::int64_t balance) {
   return add_object(std::move(character));
 }
 
+ObjectId WorldBuilder::add_service_character(const Pose& pose) {
+  const ObjectId id = add_character(pose, /*balance=*/0);
+  proto::ControllerState state;
+  state.mutable_access()->set_is_service(true);
+  world_.mutable_objects()->rbegin()->mutable_data()->set_controller_state(
+      state.SerializeAsString());
+  return id;
+}
+
 ObjectId WorldBuilder::add_shop(const Pose& pose, std::int64_t balance) {
   return add_object(game::make_shop(get_next_id(), pose, balance));
 }

@@ -18,6 +18,7 @@ class WorldBuilder {
   explicit WorldBuilder(double side_m);
 
   ObjectId add_character(const Pose& pose, std::int64_t balance);
+  ObjectId add_service_character(const Pose& pose);
   ObjectId add_shop(const Pose& pose, std::int64_t balance);
   // A door, a container or a player vehicle.
   ObjectId add_root(proto::Kind kind, const Pose& pose);
