@@ -126,6 +126,7 @@ The [manual](../docs) describes the present.
 - [Stacks, damage and staff commands](roleplay-rules.md)
 - [Several characters per user, and a cap on players](player-slots.md)
 - [One row for each user](user-rows.md)
+- [Replacing a session](session-replacement.md)
 - [What a trade's consent covers, and who may fill a queue](trade-consent.md)
 - [Keeping a character behind a wall](line-of-sight.md)
 - [Validating reported poses](pose-reports.md)
