@@ -16,7 +16,12 @@ a new writer until the read ends. `up` waits for the writer, and `apply` and `va
 `up`, and in every `apply`.
 
 A lease is unavailable for another user's file without `CAP_LEASE`, and proves nothing on a network file system.
-There a file must be unchanged for 2 s, so a longer stall still shows the bug.
+There a file must be unchanged for 2 s. A running `up` also follows the opens, writes and closes of such files with
+inotify (`fixed/world_edits/up_applies_stalled_save_of_another_user`).
+
+**Given up** for a writer that precedes the reader, or is on another machine. Without a lease, the kernel shows an open
+descriptor only to its owner, and a file that is cut between two lines is a valid file. So the reader sees the same as
+for a finished save.
 
 **Tests.** `UpWaitsUntilTheWriterClosesAFile` in `process/world_commands`.
 

@@ -28,6 +28,7 @@ WorldWatcher::WorldWatcher(const LocalCluster& cluster, const net::Credentials& 
 }
 
 void WorldWatcher::poll() {
+  saves_.read_events();
   apply_saved_files();
   wait_for_completion();
   print_script_output();
@@ -52,6 +53,7 @@ void WorldWatcher::apply_saved_files() {
   try {
     const world::SourceFiles files = world::read_source_files(directory_);
     if (world::get_source_fingerprint(directory_) != fingerprint) return;
+    check_saves(files);
     warn_of_undetectable_writers(files);
     barrier_ = updater_.save_world(world::parse_world(files), levels_, update_timeout);
   } catch (const LogUnavailable& error) {
@@ -77,6 +79,16 @@ void WorldWatcher::wait_for_completion() {
   last_unavailability_.clear();
 }
 
+void WorldWatcher::check_saves(const world::SourceFiles& files) {
+  saves_.read_events();
+  for (const auto& [name, contents] : files) {
+    const std::filesystem::path path = directory_ / name;
+    saves_.watch_directory(path.parent_path());
+    if (saves_.is_being_written(path) && world::has_undetectable_writers(path))
+      throw world::IncompleteSave(path.string() + " is still being written");
+  }
+}
+
 void WorldWatcher::warn_of_undetectable_writers(const world::SourceFiles& files) {
   std::vector<std::string> paths;
   for (const auto& [path, contents] : files) {
@@ -85,9 +97,9 @@ void WorldWatcher::warn_of_undetectable_writers(const world::SourceFiles& files)
   }
   if (paths.empty()) return;
   std::cout << fmt::format(
-      "Warning: writers can't be detected for files of another user or on a network file system: "
-      "{}. "
-      "A save that stalls for 2 s is applied in part, so replace these files by a rename.\n",
+      "Warning: not all writers can be detected for files of another user or on a network file "
+      "system: {}. A save from another machine that stalls for 2 s is applied in part, so replace "
+      "these files by a rename.\n",
       fmt::join(paths, ", "));
 }
 

@@ -3,6 +3,7 @@
 
 #include "cli/world_updater.h"
 #include "operations/launcher/local_cluster.h"
+#include "world/save_monitor.h"
 
 namespace nimbara::cli {
 
@@ -21,6 +22,8 @@ class WorldWatcher {
  private:
   void apply_saved_files();
   void wait_for_completion();
+  // Throws IncompleteSave.
+  void check_saves(const world::SourceFiles& files);
   void warn_of_undetectable_writers(const world::SourceFiles& files);
   void print_delay(const std::string& cause);
   void print_script_output();
@@ -33,6 +36,7 @@ class WorldWatcher {
   std::string handled_fingerprint_;  // Applied, refused or reported.
   // The barrier of a saved edit that is not in effect yet.
   std::optional<world::EditBarrier> barrier_;
+  world::SaveMonitor saves_;
   std::set<std::string> warned_paths_;
   std::string last_unavailability_;
   std::map<std::filesystem::path, std::uintmax_t> log_offsets_;
