@@ -2,18 +2,45 @@
 
 #include <algorithm>
 
+#include "game/transaction/custom_fields.h"
 #include "game/transaction/objects.h"
+#include "protocol/codec/field_values.h"
 
 namespace nimbara::game {
 namespace {
 
-bool have_equal_state(const Object& first, const Object& second) {
+bool have_equal_sections(const proto::ObjectData& left, const proto::ObjectData& right) {
+  return left.public_state() == right.public_state() &&
+         left.controller_state() == right.controller_state() &&
+         left.server_state() == right.server_state();
+}
+
+// A field that an edit has changed from `integer` to `number` keeps its saved integers.
+proto::ObjectData widen_integers(const proto::TypeDefinition& type, const proto::ObjectData& data) {
+  const auto widen_section = [&](auto section) {
+    for (proto::Field& saved : *section.mutable_fields()) {
+      const proto::FieldDefinition* field = find_field(type, saved.name());
+      if (field != nullptr && field->type() == proto::FieldDefinition::TYPE_NUMBER)
+        std::ignore = convert_to_field_type(*field, *saved.mutable_value());
+    }
+    return section.SerializeAsString();
+  };
+  proto::ObjectData widened;
+  widened.set_public_state(widen_section(get_public_state(data)));
+  widened.set_controller_state(widen_section(get_controller_state(data)));
+  widened.set_server_state(widen_section(get_server_state(data)));
+  return widened;
+}
+
+bool have_equal_state(const Content& content, const Object& first, const Object& second) {
   const proto::ObjectData& left = *first.data;
   const proto::ObjectData& right = *second.data;
-  return left.kind() == right.kind() && left.public_state() == right.public_state() &&
-         left.controller_state() == right.controller_state() &&
-         left.server_state() == right.server_state() &&
-         left.state_version() == right.state_version();
+  if (left.kind() != right.kind() || left.state_version() != right.state_version()) return false;
+  if (have_equal_sections(left, right)) return true;
+  const proto::TypeDefinition* type = content.find_type(first);
+  return type != nullptr && type->revision() > 0 && type->version() == left.state_version() &&
+         type == content.find_type(second) &&
+         have_equal_sections(widen_integers(*type, left), widen_integers(*type, right));
 }
 
 // Whether the item has only units, so that a merge may delete it.
@@ -37,8 +64,8 @@ ObjectId find_open_stack(const Transaction& transaction, const Object& item, std
   if (max_size == 1 || !is_fungible(store, item)) return {};
   for (const ObjectId id : store.get_held_ids(holder)) {
     const Object& stack = store.get(id);
-    if (id != item.id && have_equal_state(item, stack) && is_fungible(store, stack) &&
-        stack.data->quantity() <= max_size - quantity) {
+    if (id != item.id && have_equal_state(transaction.get_content(), item, stack) &&
+        is_fungible(store, stack) && stack.data->quantity() <= max_size - quantity) {
       return id;
     }
   }
@@ -107,8 +134,9 @@ void merge_stacks(Transaction& transaction, ObjectId source, ObjectId destinatio
   const ObjectStore& store = transaction.get_store();
   const Object from = transaction.get_object(source);
   const Object to = transaction.get_object(destination);
-  require(!from.is_root() && !to.is_root() && have_equal_state(from, to) &&
-              is_fungible(store, from) && is_fungible(store, to),
+  require(!from.is_root() && !to.is_root() &&
+              have_equal_state(transaction.get_content(), from, to) && is_fungible(store, from) &&
+              is_fungible(store, to),
           proto::RESULT_WRONG_KIND);
   const std::int64_t max_stack_size = get_max_stack_size(transaction, to);
   const std::int64_t free_count = max_stack_size - to.data->quantity();
