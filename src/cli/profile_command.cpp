@@ -44,7 +44,9 @@ std::vector<Profile> sum_differences(Sample first, const Sample& last) {
   std::vector<Profile> sums;
   for (const auto& [key, end] : last) {
     const Profile& start = first[key];
-    if (end.call_count() + end.rerun_count() == start.call_count() + start.rerun_count()) continue;
+    const auto peak = std::ranges::upper_bound(
+        end.peaks(), start.call_count() + start.rerun_count(), {}, &Profile::Peak::run_number);
+    if (peak == end.peaks().end()) continue;
     if (sums.empty() || sums.back().handler() != end.handler())
       sums.emplace_back().set_handler(end.handler());
     Profile& sum = sums.back();
@@ -52,7 +54,7 @@ std::vector<Profile> sum_differences(Sample first, const Sample& last) {
     sum.set_rerun_count(sum.rerun_count() + end.rerun_count() - start.rerun_count());
     sum.set_error_count(sum.error_count() + end.error_count() - start.error_count());
     sum.set_duration_ns(sum.duration_ns() + end.duration_ns() - start.duration_ns());
-    sum.set_max_duration_ns(std::max(sum.max_duration_ns(), end.max_duration_ns()));
+    sum.set_max_duration_ns(std::max(sum.max_duration_ns(), peak->duration_ns()));
   }
   std::ranges::stable_sort(sums, std::greater(), &Profile::duration_ns);
   return sums;

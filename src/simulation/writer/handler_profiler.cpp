@@ -1,6 +1,30 @@
 #include "simulation/writer/handler_profiler.h"
 
+#include <algorithm>
+#include <ranges>
+
 namespace nimbara::simulation {
+namespace {
+
+// Random durations give about ln(run count) peaks.
+constexpr int max_peak_count = 64;
+
+void add_peak(proto::HandlerProfile& profile, std::uint64_t duration_ns) {
+  auto& peaks = *profile.mutable_peaks();
+  while (!peaks.empty() && peaks.rbegin()->duration_ns() <= duration_ns) peaks.RemoveLast();
+  if (peaks.size() == max_peak_count) {
+    // Drops the peak that is closest to its successor, which then stands for it.
+    const int index = std::ranges::min(std::views::iota(1, max_peak_count - 1), {}, [&](int first) {
+      return peaks[first].duration_ns() - peaks[first + 1].duration_ns();
+    });
+    peaks.DeleteSubrange(index, 1);
+  }
+  proto::HandlerProfile::Peak& peak = *peaks.Add();
+  peak.set_run_number(profile.call_count() + profile.rerun_count());
+  peak.set_duration_ns(duration_ns);
+}
+
+}  // namespace
 
 void HandlerProfiler::record_run(const std::string& handler, Duration duration,
                                  const script::Outcome& outcome) {
@@ -16,7 +40,7 @@ void HandlerProfiler::record_run(const std::string& handler, Duration duration,
   }
   const auto duration_ns = static_cast<std::uint64_t>(duration / 1ns);
   profile.set_duration_ns(profile.duration_ns() + duration_ns);
-  profile.set_max_duration_ns(std::max(profile.max_duration_ns(), duration_ns));
+  add_peak(profile, duration_ns);
 }
 
 void HandlerProfiler::add_changed_profiles(proto::Heartbeat& heartbeat) {
