@@ -15,5 +15,4 @@ the borrowed objects that it has deleted, because their keys are freed only afte
 
 **Cost.** A lookup that the node can't answer takes a commit of shard 0.
 
-**Limit.** After another player's deletion in a third shard, a lookup returns the deleted object until shard 0 has
-imported the notice. Closing that would make lookups wait for every district.
+A deletion in a third shard was [fixed later](key-names-object-deleted-elsewhere.md).

@@ -10,5 +10,4 @@ were created during that wait, but showed the other changes of their transaction
 
 **Test.** `tests/system/reproductions/fixed/handlers/page_omits_replaced_record.js`.
 
-**Still open.** Such an object has the values from before its `on_create`, as every new object had with 0.5.0. A read at
-one log index after the wait would need the index's earlier state.
+Those objects' values were [fixed later](page-precedes-on-create.md).

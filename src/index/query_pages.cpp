@@ -145,8 +145,15 @@ std::set<ObjectId> collect_uninitialized_transits(std::span<const proto::ShardPa
       if (transit.awaits_creation() && is_in_transit(transit, source, pages))
         ids.insert(read_key_id(transit.entry().key()));
     }
+    for (const std::uint64_t id : pages[source].uninitialized_imports()) ids.insert(ObjectId{id});
   }
   return ids;
+}
+
+std::uint32_t measure_oversized_page(const proto::IndexQuery& query, const proto::IndexPage& page) {
+  if (query.max_reply_byte_count() == 0) return 0;
+  const auto byte_count = static_cast<std::uint32_t>(page.ByteSizeLong());
+  return byte_count > query.max_reply_byte_count() ? byte_count : 0;
 }
 
 bool has_unready_character(const proto::IndexQuery& query, const proto::IndexPage& page) {

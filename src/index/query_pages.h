@@ -54,5 +54,8 @@ class PageBuilder {
 // Returns whether a page of online characters has one that awaits its migration or its on_create.
 [[nodiscard]] bool has_unready_character(const proto::IndexQuery& query,
                                          const proto::IndexPage& page);
+// Returns the size of `page` if it exceeds query.max_reply_byte_count, and otherwise 0.
+[[nodiscard]] std::uint32_t measure_oversized_page(const proto::IndexQuery& query,
+                                                   const proto::IndexPage& page);
 
 }  // namespace nimbara

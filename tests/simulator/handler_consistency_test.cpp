@@ -119,16 +119,151 @@ nimbara.define_action("expect_no_work", function(player)
 end)
 )lua";
 
-proto::CreateWorld make_world(std::size_t shard_count, bool has_faults) {
+constexpr const char* contended_world_text = R"(
+  bounds_m = [0, 0, 2000, 2000]
+  spawn_points = [{ position_m = [1, 1] }]
+  world_fields.left = { type = "integer" }
+  world_fields.right = { type = "integer" }
+  [types.character.fields]
+  pending_count = { type = "integer" }
+  ticket_count = { type = "integer" }
+  crate_count = { type = "integer" }
+  car = { type = "object" }
+  [types.ticket]
+  kind = "record"
+  fields.office = { type = "object" }
+  fields.number = { type = "integer" }
+  indexes.by_number = { fields = ["office", "number"] }
+  [types.crate]
+  kind = "prop"
+  [types.car]
+  kind = "prop"
+)";
+
+// All handlers of a district wait on its one player, and actions also on the other players.
+constexpr const char* contended_script_source = R"lua(
+local function add(object, name, amount) object.fields[name] = object.fields[name] + amount end
+local function get_spot(player, offset)
+  local position = player.position
+  return {x = position.x < 1000 and 200 + offset or 1800 + offset, y = position.y < 1000 and 200 or 1800}
+end
+
+-- The query waits for handlers that change what the run has read.
+nimbara.on_create("ticket", function(ticket)
+  add(ticket.fields.office, "ticket_count", 1)
+  ticket.fields.number = ticket.fields.office.fields.ticket_count
+end)
+local function check_tickets(office)
+  local count = office.fields.ticket_count
+  local entries = nimbara.query_index("ticket", "by_number", {equal = {office = office}, limit = 100})
+  assert(#entries == math.min(count, 100), "the page differs from the count")
+  for number, entry in ipairs(entries) do assert(entry.fields.number == number, "on_create has not run") end
+end
+
+-- Each waits between its search and its write.
+local function toggle_crate(player)
+  local spot = get_spot(player, 10)
+  local crates = nimbara.find_nearby(spot, 1, {type = "crate"})
+  nimbara.list_online_players()
+  assert(#crates == player.fields.crate_count, "the search differs from the count")
+  if #crates > 0 then nimbara.delete_object(crates[1].object) else nimbara.create_object("crate", {position = spot}) end
+  player.fields.crate_count = 1 - #crates
+end
+local function check_crates(player)
+  local count = player.fields.crate_count
+  assert(#nimbara.find_nearby(get_spot(player, 10), 1, {type = "crate"}) == count, "the search is older than the count")
+end
+local function check_fields()
+  assert(nimbara.get_world_field("left") + nimbara.get_world_field("right") == 0, "the world fields are mixed")
+end
+
+nimbara.define_action("start", function(player)
+  nimbara.set_timer(player, "step", 0, {interval = 0.3})
+  nimbara.set_timer(player, "scan", 0, {interval = 0.5})
+  for _, key in ipairs({"first", "second"}) do nimbara.set_timer(player, "toggle", 0, {interval = 1, key = key}) end
+end)
+nimbara.define_action("stop", function(player)
+  for _, name in ipairs({"step", "scan"}) do nimbara.cancel_timer(player, name) end
+  for _, key in ipairs({"first", "second"}) do nimbara.cancel_timer(player, "toggle", key) end
+end)
+nimbara.on_timer("step", function(player)
+  check_fields()
+  nimbara.create_object("ticket", {fields = {office = player}})
+end)
+nimbara.on_timer("scan", function(player)
+  check_crates(player)
+  check_tickets(player)
+end)
+nimbara.on_timer("toggle", toggle_crate)
+
+nimbara.define_action("check", function(_, other) check_tickets(other) end)
+nimbara.define_action("toggle", toggle_crate)
+nimbara.define_action("assign", function(player)
+  local number = math.random(1000000)
+  nimbara.set_world_field("left", number)
+  for limit = 1, number % 3 do nimbara.list_online_players({limit = limit}) end
+  nimbara.set_world_field("right", -number)
+end)
+nimbara.define_action("order", function(player, other)
+  add(player, "pending_count", 1)
+  nimbara.send_message(player, other, "order", {money = 1, arguments = player.fields.car})
+  if player.fields.car then nimbara.delete_object(player.fields.car) end
+  player.fields.car = nimbara.create_object("car", {position = get_spot(player, 20)})
+  nimbara.claim_key(player.fields.car, "car:" .. player.fields.car.id)
+end)
+nimbara.on_message("order", function(player, message)
+  local car = message.arguments
+  assert(car == nil or nimbara.find_by_key("car:" .. car.id) == nil, "the key names a deleted car")
+  toggle_crate(player)
+  nimbara.send_message(player, message.sender, "receipt", {money = 1})
+end)
+nimbara.on_message("receipt", function(player) add(player, "pending_count", -1) end)
+nimbara.on_message_return("order", function() error("an order has failed") end)
+nimbara.define_action("expect_no_work", function(player)
+  if player.fields.pending_count > 0 then nimbara.refuse() end
+  check_fields()
+  check_crates(player)
+  check_tickets(player)
+end)
+)lua";
+
+// Its script has the actions "start", "stop", "order" and "expect_no_work", and the timer "scan".
+struct Workload {
+  const char* world_text = nullptr;
+  const char* script_source = nullptr;
+  std::vector<std::string> action_names;
+  // Returns the round trip between a node and the log, for a number from 1 to 5.
+  std::function<DurationRange(int)> get_round_trip;
+};
+
+Workload make_mixed_workload() {
+  return {world_text,
+          script_source,
+          {"bid", "check", "order", "order", "replace_timer", "register"},
+          [](int number) {
+            return DurationRange{10ms * number, 20ms * number};
+          }};
+}
+
+Workload make_contended_workload() {
+  return {contended_world_text,
+          contended_script_source,
+          {"check", "toggle", "assign", "order"},
+          [](int number) {
+            return DurationRange{30ms + 30ms * number, 50ms + 30ms * number};
+          }};
+}
+
+proto::CreateWorld make_world(const Workload& workload, std::size_t shard_count, bool has_faults) {
   WorldBuilder builder(2000);
   for (const int x_m : {200, 1800}) {
     for (const int y_m : {200, 1800}) builder.add_character(make_pose(x_m, y_m), 1'000);
   }
   proto::CreateWorld world = builder.get_world();
   const std::string source =
-      fmt::format("local HAS_STEADY_CLOCK = {}\n{}", !has_faults, script_source);
+      fmt::format("local HAS_STEADY_CLOCK = {}\n{}", !has_faults, workload.script_source);
   world.mutable_definition()->set_content(
-      world::parse_world({{"world.toml", world_text}, {"scripts/main.lua", source}})
+      world::parse_world({{"world.toml", workload.world_text}, {"scripts/main.lua", source}})
           .content.SerializeAsString());
   define_districts(*world.mutable_definition(), shard_count);
   assign_first_shards(world);
@@ -143,17 +278,18 @@ std::vector<ObjectId> list_characters(const proto::CreateWorld& world) {
 
 class ConsistencyRun {
  public:
-  ConsistencyRun(std::uint64_t seed, std::size_t shard_count, bool has_faults)
-      : has_faults_(has_faults),
-        world_(make_world(shard_count, has_faults)),
+  ConsistencyRun(Workload workload, std::uint64_t seed, std::size_t shard_count, bool has_faults)
+      : workload_(std::move(workload)),
+        has_faults_(has_faults),
+        world_(make_world(workload_, shard_count, has_faults)),
         city_(seed, world_, list_characters(world_),
               {.node_count = 2 * shard_count, .are_nodes_pinned = true}) {}
 
   void run_workload() {
     for (const Player& player : city_.players) ASSERT_EQ(run_action(player, "start"), ok);
     FaultInjector faults(city_);
-    const Duration delay = 10ms * static_cast<int>(1 + draw_index(5));
-    for (SimulatedHost* node : city_.nodes) node->network_delay = {delay, 2 * delay};
+    const DurationRange delay = workload_.get_round_trip(static_cast<int>(1 + draw_index(5)));
+    for (SimulatedHost* node : city_.nodes) node->network_delay = delay;
     for (Duration elapsed{}; elapsed < workload_duration; elapsed += input_interval) {
       if (has_faults_ && draw_index(40) == 0) faults.inject_fault();
       send_random_action(city_.players[draw_index(city_.players.size())]);
@@ -208,8 +344,7 @@ class ConsistencyRun {
   }
 
   void send_random_action(const Player& player) {
-    constexpr std::array names{"bid", "check", "order", "order", "replace_timer", "register"};
-    const std::string name = names.at(draw_index(names.size()));
+    const std::string name = workload_.action_names.at(draw_index(workload_.action_names.size()));
     const ObjectId other = city_.players[draw_index(city_.players.size())].character;
     const std::int32_t speed_mm_per_s = draw_index(2) == 0 ? 1'000 : -1'000;
     player.host->post([=] {
@@ -237,21 +372,32 @@ class ConsistencyRun {
     EXPECT_GT(counts["on_timer('scan')"], 0);
   }
 
+  Workload workload_;
   bool has_faults_;
   proto::CreateWorld world_;
   ScriptedCity city_;
 };
 
 // The parameters are the shard count, and whether faults are injected.
-class HandlerConsistencyTest : public testing::TestWithParam<std::tuple<std::size_t, bool>> {};
+class HandlerConsistencyTest : public testing::TestWithParam<std::tuple<std::size_t, bool>> {
+ protected:
+  static void run_seeds(const Workload& workload) {
+    const std::uint64_t first_seed = read_environment_number("NIMBARA_FIRST_SEED", 1);
+    const std::uint64_t seed_count = read_environment_number("NIMBARA_SEED_COUNT", 4);
+    for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
+      SCOPED_TRACE(fmt::format("seed {}", seed));
+      ConsistencyRun(workload, seed, std::get<0>(GetParam()), std::get<1>(GetParam()))
+          .run_workload();
+    }
+  }
+};
 
 TEST_P(HandlerConsistencyTest, EveryCallEndsOnceWithConsistentAnswers) {
-  const std::uint64_t first_seed = read_environment_number("NIMBARA_FIRST_SEED", 1);
-  const std::uint64_t seed_count = read_environment_number("NIMBARA_SEED_COUNT", 4);
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
-    SCOPED_TRACE(fmt::format("seed {}", seed));
-    ConsistencyRun(seed, std::get<0>(GetParam()), std::get<1>(GetParam())).run_workload();
-  }
+  run_seeds(make_mixed_workload());
+}
+
+TEST_P(HandlerConsistencyTest, ContendedCallsEndAtRoundTripsOf60To200Ms) {
+  run_seeds(make_contended_workload());
 }
 
 INSTANTIATE_TEST_SUITE_P(Simulator, HandlerConsistencyTest,

@@ -27,6 +27,14 @@ constexpr const char* script_source = R"(
   nimbara.define_action("expect", function(_, level)
     assert(nimbara.get_world_field("level") == level and nimbara.get_world_field("weather") == "clear")
   end)
+  nimbara.define_action("start_increments", function(player)
+    for key = 1, 5 do nimbara.set_timer(player, "increment", 0, {key = tostring(key)}) end
+  end)
+  nimbara.on_timer("increment", function()
+    local level = nimbara.get_world_field("level")
+    nimbara.set_world_field("level", level + 1)
+    nimbara.list_online_players()
+  end)
   nimbara.define_action("exceed_limit", function()
     nimbara.set_world_field("level", -2)
     nimbara.set_world_field("weather", ("x"):rep(2000))
@@ -128,6 +136,27 @@ TEST(WorldFieldTest, OnlySavedAssignmentsReachEveryDistrict) {
       proto::RESULT_OK);
   run.city.cluster.run_for(200ms);
   run.expect_level_everywhere(7);
+}
+
+TEST(WorldFieldTest, RerunReadsWhatAnotherHandlerHasAssigned) {
+  WorldFieldRun run(1, 1);
+  ASSERT_EQ(run.city.run_action(run.city.players[0],
+                                WorldFieldRun::make_script_action("start_increments", {})),
+            proto::RESULT_OK);
+  run.city.cluster.run_for(2s);
+  run.expect_level_everywhere(12);
+}
+
+// A shard that has yet to start after the upgrade may have such a version.
+TEST(WorldFieldTest, ReservedVersionExceedsTheWorldTimesOfRelease050) {
+  WorldFieldRun run(1, 1);
+  ASSERT_EQ(
+      run.city.run_action(run.city.players[0], WorldFieldRun::make_script_action("assign", 1)),
+      proto::RESULT_OK);
+  proto::WorldField former_assignment;
+  former_assignment.set_name("level");
+  former_assignment.set_version(std::chrono::years{4} / 1us);
+  EXPECT_FALSE(run.city.get_authority().get_metadata().world_fields.is_newer(former_assignment));
 }
 
 // The restarted shard's world clock has stood still, and no other shard advances it.

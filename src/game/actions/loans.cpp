@@ -55,13 +55,6 @@ std::vector<Object> collect_roots_teleported_to_lent_locations(const Transaction
   return roots;
 }
 
-// A count rewrites the whole server section.
-bool can_count_teleports(std::span<const Object> roots) {
-  std::size_t byte_count = 0;
-  for (const Object& root : roots) byte_count += root.data->server_state().size();
-  return byte_count <= max_counted_byte_count;
-}
-
 bool has_assigned_lent_route(const Transaction& transaction, const Object& lent,
                              const Object& borrowed) {
   return transaction.has_assigned_route(lent.id) &&
@@ -127,10 +120,22 @@ bool is_stopped_by_loan(const proto::ObjectData& data) {
   return get_server_state(data).is_stopped_by_loan();
 }
 
-bool depends_on_lent_poses(const Transaction& transaction, const proto::Loan& loan) {
+// A count rewrites the whole server section.
+bool can_count_teleports(const Transaction& transaction,
+                         std::span<const proto::Loan* const> loans) {
+  std::size_t byte_count = 0;
+  for (const proto::Loan* loan : loans) {
+    for (const Object& root : collect_roots_teleported_to_lent_locations(transaction, *loan))
+      byte_count += root.data->server_state().size();
+  }
+  return byte_count <= max_counted_byte_count;
+}
+
+bool depends_on_lent_poses(const Transaction& transaction, const proto::Loan& loan,
+                           bool counts_teleports) {
   const std::vector<Object> unmoved_roots =
       collect_roots_teleported_to_lent_locations(transaction, loan);
-  if (!can_count_teleports(unmoved_roots)) return true;
+  if (!counts_teleports && !unmoved_roots.empty()) return true;
   HashSet<ObjectId> linked_ids;
   for (const proto::Operation& operation : transaction.get_record().operations()) {
     if (!operation.has_link()) continue;
@@ -157,9 +162,7 @@ bool depends_on_lent_poses(const Transaction& transaction, const proto::Loan& lo
 }
 
 void count_teleports_to_lent_locations(Transaction& transaction, const proto::Loan& loan) {
-  const std::vector<Object> roots = collect_roots_teleported_to_lent_locations(transaction, loan);
-  if (!can_count_teleports(roots)) return;  // The loan is a stopped one.
-  for (const Object& root : roots) {
+  for (const Object& root : collect_roots_teleported_to_lent_locations(transaction, loan)) {
     proto::ServerState state = get_server_state(*root.data);
     state.set_loan_teleport_count(state.loan_teleport_count() + 1);
     transaction.set_state(root.id, state);

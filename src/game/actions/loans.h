@@ -17,7 +17,11 @@ void stop_for_loan(Transaction& transaction);
 // root that keeps its position, has teleported the group after a script has read its pose, or has
 // assigned the lent route.
 // `loan` is in its state before the transaction.
-[[nodiscard]] bool depends_on_lent_poses(const Transaction& transaction, const proto::Loan& loan);
+[[nodiscard]] bool depends_on_lent_poses(const Transaction& transaction, const proto::Loan& loan,
+                                         bool counts_teleports);
+// Returns whether count_teleports_to_lent_locations fits into the transaction for all of `loans`.
+[[nodiscard]] bool can_count_teleports(const Transaction& transaction,
+                                       std::span<const proto::Loan* const> loans);
 // Makes the restore repeat each teleport whose destination is the lent location.
 void count_teleports_to_lent_locations(Transaction& transaction, const proto::Loan& loan);
 

@@ -31,12 +31,33 @@ void set_world_field(Transaction& transaction, const proto::FieldDefinition& fie
   require_within_limit(transaction.get_record().world_fields_size() < max_assignment_count,
                        "world field '{}' exceeds the limit of {} assignments in one handler",
                        field.name(), max_assignment_count);
-  const proto::WorldField* current = find_current_field(transaction, field.name());
-  const std::uint64_t min_version = current == nullptr ? 1 : current->version() + 1;
   proto::WorldField& assignment = *transaction.get_record().add_world_fields();
   assignment.set_name(field.name());
   assignment.set_value(value.SerializeAsString());
-  assignment.set_version(std::max(min_version, version));
+  assignment.set_version(version);
+}
+
+bool has_assigned_world_field(const Transaction& transaction, const std::string& name) {
+  return std::ranges::count(transaction.get_record().world_fields(), name,
+                            &proto::WorldField::name) > 0;
+}
+
+void order_world_fields(Transaction& transaction, std::uint64_t writer) {
+  auto& assignments = *transaction.get_record().mutable_world_fields();
+  std::uint64_t version = 0;
+  std::map<std::string, proto::WorldField> latest_assignments;
+  for (const proto::WorldField& assignment : assignments) {
+    const proto::WorldField* replaced =
+        transaction.get_world_fields()->find_field(assignment.name());
+    version = std::max({version, assignment.version(), replaced ? replaced->version() + 1 : 0});
+    latest_assignments[assignment.name()] = assignment;
+  }
+  assignments.Clear();
+  for (auto& [name, assignment] : latest_assignments) {
+    assignment.set_version(version);
+    assignment.set_writer(writer);
+    *assignments.Add() = std::move(assignment);
+  }
 }
 
 }  // namespace nimbara::game

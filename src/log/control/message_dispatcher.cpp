@@ -25,6 +25,13 @@ void MessageDispatcher::handle_applied(const proto::Record& record, const ApplyR
   }
 }
 
+void MessageDispatcher::extend_window(SessionId session, ObjectId target) {
+  const auto channel = channels_.find(session);
+  if (channel == channels_.end() || !channel->second.cursors.contains(target)) return;
+  channel->second.cursors.at(target).extension_count = target_window_message_count;
+  schedule_target(target);
+}
+
 Instant MessageDispatcher::poll(Instant now) {
   for (const SessionId session : sessions_.take_new_attachments()) {
     channels_[session] = {};
@@ -88,19 +95,40 @@ void MessageDispatcher::schedule_target(ObjectId sender, ObjectId target) {
 
 void MessageDispatcher::send_messages(SessionId session, Channel& channel, ObjectId target) {
   if (get_owner(target) != session) return;
-  proto::FromReplica envelope;
   for (const auto& queued : messages_.collect_queue(target, target_window_message_count)) {
-    const proto::Message& message = *store_.get_messages().at(queued.id);
-    std::uint64_t& cursor = channel.cursors[target][get_priority_index(message, queued.is_urgent)];
-    if (queued.arrival_number <= cursor) continue;
-    if (!channel.has_credit())
-      return channel.ready_targets.push_target(queued.charge.sender, target);
-    cursor = queued.arrival_number;
-    ++channel.sent_message_count;
-    channel.sent_byte_count += queued.charge.byte_count;
-    *envelope.mutable_message() = message;
-    sessions_.send(session, envelope);
+    if (!send_message(session, channel, queued)) return;
   }
+  const auto entry = channel.cursors.find(target);
+  if (entry == channel.cursors.end()) return;
+  Cursor& cursor = entry->second;
+  for (std::size_t index = 0; index < message_priority_count; ++index) {
+    for (; cursor.extension_count > 0; --cursor.extension_count) {
+      const auto* queued =
+          messages_.find_next_message(target, index, cursor.arrival_numbers[index]);
+      if (queued == nullptr) break;
+      if (!send_message(session, channel, *queued)) return;
+    }
+  }
+}
+
+bool MessageDispatcher::send_message(SessionId session, Channel& channel,
+                                     const MessageTable::QueuedMessage& queued) {
+  const proto::Message& message = *store_.get_messages().at(queued.id);
+  const ObjectId target{message.target()};
+  std::uint64_t& sent_number =
+      channel.cursors[target].arrival_numbers[get_priority_index(message, queued.is_urgent)];
+  if (queued.arrival_number <= sent_number) return true;
+  if (!channel.has_credit()) {
+    channel.ready_targets.push_target(queued.charge.sender, target);
+    return false;
+  }
+  sent_number = queued.arrival_number;
+  ++channel.sent_message_count;
+  channel.sent_byte_count += queued.charge.byte_count;
+  proto::FromReplica envelope;
+  *envelope.mutable_message() = message;
+  sessions_.send(session, envelope);
+  return true;
 }
 
 SessionId MessageDispatcher::get_owner(ObjectId id) const {

@@ -14,7 +14,7 @@ namespace nimbara::shard {
 // The work for one record or one poll does not depend on the number of pending messages.
 class MessageDispatcher {
  public:
-  // Only this prefix of a target's queue is sent. It bounds the unconsumed messages per priority.
+  // Only this prefix of a target's queue is sent, and as many further messages per extend_window.
   static constexpr std::size_t target_window_message_count = 256;
   // Sent to a node between two of its batches. Renewal does not depend on consumption, so handlers
   // that wait for something delay only their own targets.
@@ -30,14 +30,20 @@ class MessageDispatcher {
         recovery_(authority, proposer, locator) {}
 
   void handle_applied(const proto::Record& record, const ApplyResult& result);
+  // The node can run none of the messages that it has for `target`.
+  void extend_window(SessionId session, ObjectId target);
   [[nodiscard]] Instant poll(Instant now);
 
  private:
+  struct Cursor {
+    // By priority index, the arrival number of the last message sent.
+    std::array<std::uint64_t, message_priority_count> arrival_numbers{};
+    std::size_t extension_count = 0;  // The messages beyond the window that may yet be sent.
+  };
   // The state of one attachment.
   struct Channel {
     FairQueue ready_targets;
-    // By target and priority index, the arrival number of the last message sent.
-    HashMap<ObjectId, std::array<std::uint64_t, message_priority_count>> cursors;
+    HashMap<ObjectId, Cursor> cursors;   // By target.
     std::size_t sent_message_count = 0;  // Both since the session's latest batch.
     std::size_t sent_byte_count = 0;
 
@@ -52,6 +58,8 @@ class MessageDispatcher {
   void schedule_target(ObjectId target);
   void schedule_target(ObjectId sender, ObjectId target);
   void send_messages(SessionId session, Channel& channel, ObjectId target);
+  // Returns false, and schedules the target again, if the channel has no credit.
+  bool send_message(SessionId session, Channel& channel, const MessageTable::QueuedMessage& queued);
   // Returns 0 unless `id` is a live root.
   [[nodiscard]] SessionId get_owner(ObjectId id) const;
 

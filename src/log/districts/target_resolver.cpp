@@ -306,6 +306,7 @@ void TargetResolver::order_return(const proto::TargetQuery& query, const Object&
   order.set_recalled_root(query.recalled_root());
   order.set_priority(query.request().priority());
   order.set_actor(query.request().actor());
+  if (query.request().has_creation_wait()) order.mutable_creation_wait();
   sessions_.send(borrower.session, message);
 }
 

@@ -79,6 +79,7 @@ Instant WorldFieldSequencer::poll(Instant now) {
 void WorldFieldSequencer::start_round(Requests requests, std::uint64_t previous_version,
                                       bool follows_quorum) {
   proto::WorldFieldReservation reservation;
+  previous_version = std::max(previous_version, min_world_field_reservation);
   reservation.set_version((previous_version / world_field_version_step + 1) *
                           world_field_version_step);
   reservation.set_source_shard(get_definition().shard());

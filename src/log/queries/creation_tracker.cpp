@@ -42,6 +42,16 @@ bool CreationTracker::has_initialized(const proto::IndexSchema& schema,
          (entry->second.ids.empty() || entry->second.ids.begin()->first > number);
 }
 
+std::vector<ObjectId> CreationTracker::collect_imports(const proto::IndexSchema& schema) const {
+  std::vector<ObjectId> ids;
+  if (authority_.get_metadata().definition->districts().empty()) return ids;
+  for (const auto& [number, id] : types_.at(schema.type_name()).ids) {
+    const Object& object = authority_.get_store().get(id);
+    if (object.session == SessionId{} || object.grant_index != LogIndex{}) ids.push_back(id);
+  }
+  return ids;
+}
+
 Instant CreationTracker::poll(Instant now) {
   const bool is_wake_due = now >= next_wake_time_;
   if (is_wake_due) next_wake_time_ = now + wake_interval;

@@ -20,6 +20,8 @@ class CreationTracker {
   [[nodiscard]] std::optional<std::uint64_t> find_last_number(const proto::IndexSchema& schema);
   // Returns whether every object of the type up to `number` has run its on_create, or has left.
   [[nodiscard]] bool has_initialized(const proto::IndexSchema& schema, std::uint64_t number) const;
+  // Returns the type's uninitialized objects, except those that are known to be created here.
+  [[nodiscard]] std::vector<ObjectId> collect_imports(const proto::IndexSchema& schema) const;
   // Call it while a query waits.
   [[nodiscard]] Instant poll(Instant now);
 

@@ -9,9 +9,12 @@
 // import of a copy that is no longer reported, all shards are read again.
 //
 // A key lookup reads the node's own shard, and then shard 0, which may not yet know of a deletion
-// in the former.
+// in the former. key_lookup.h has the rounds that follow.
 #include "log/queries/query_service.h"
 
+#include "log/queries/key_lookup.h"
+#include "objects/id_key.h"
+#include "protocol/codec/accounts.h"
 #include "protocol/codec/districts.h"
 
 namespace nimbara::shard {
@@ -24,17 +27,41 @@ constexpr Duration check_interval = 100ms;  // For links that could take no requ
 constexpr Duration request_timeout = 10s;
 // After it, a request whose rounds wait for objects in transit is unready.
 constexpr Duration transit_timeout = 1s;
+// While a shard is silent, the others are asked again, because a key's owner may arrive in one.
+constexpr Duration verification_interval = 1s;
 
-// `pages` are by shard, as in ShardReader::read_key_owner.
-proto::IndexPage merge_key_pages(std::span<const proto::ShardPage> pages) {
-  const proto::IndexPage& owner_page = pages.front().page();
-  const auto has_freed_key = [&](const proto::ShardPage& page) {
-    return std::ranges::count(page.page().entries(), owner_page.entries(0).key(),
-                              &proto::IndexEntry::key) > 0;
-  };
-  return owner_page.entries().empty() || std::ranges::any_of(pages.subspan(1), has_freed_key)
-             ? proto::IndexPage{}
-             : owner_page;
+proto::IndexReply make_unready_reply() {
+  proto::IndexReply reply;
+  reply.set_is_unready(true);
+  return reply;
+}
+
+proto::IndexReply make_oversized_reply(std::uint32_t byte_count) {
+  proto::IndexReply reply;
+  reply.set_oversized_byte_count(byte_count);
+  return reply;
+}
+
+proto::IndexReply make_page_reply(proto::IndexPage page) {
+  proto::IndexReply reply;
+  *reply.mutable_page() = std::move(page);
+  return reply;
+}
+
+bool is_first_lookup(const proto::IndexQuery& query) {
+  return query.has_unique_key() && query.key_owner() == 0;
+}
+
+// Returns the reply if the page of `source` decides the request without the others.
+std::optional<proto::IndexReply> find_early_reply(const proto::IndexQuery& query, ShardId source,
+                                                  const proto::ShardPage& page) {
+  if (!page.is_ready()) return make_unready_reply();
+  if (page.oversized_byte_count() != 0) return make_oversized_reply(page.oversized_byte_count());
+  const ObjectId owner{query.key_owner()};
+  if (owner == ObjectId{}) return std::nullopt;
+  if (page.has_key_owner()) return make_page_reply(make_key_page(owner));
+  if (has_freed_key(page, source, owner)) return make_page_reply({});
+  return std::nullopt;
 }
 
 }  // namespace
@@ -44,7 +71,7 @@ void QueryService::handle_node_request(SessionId session, const std::string& byt
   if (!sessions_.is_attached(session) || !request.ParseFromString(bytes)) return;
   const RequestKey key{session, request.request_number()};
   if (!request_keys_.insert(key).second) return;
-  if (rounds_.size() >= max_round_count) return send_reply(key, std::nullopt);
+  if (rounds_.size() >= max_round_count) return send_reply(key, make_unready_reply());
   start_round({key, std::move(*request.mutable_query()), environment_.get_time()});
 }
 
@@ -70,6 +97,7 @@ void QueryService::handle_shard_page(ShardId source, const std::string& bytes) {
 
 void QueryService::restart_destination(ShardId shard) {
   for (auto& [number, round] : rounds_) {
+    if (round.pages.at(to_number(shard)).is_ready()) continue;
     round.request_times.at(to_number(shard)) = {};
     request_missing_pages(number, round);
   }
@@ -83,21 +111,24 @@ Instant QueryService::poll(Instant now) {
       const RequestKey& key = entry.second.request_key;
       return !sessions_.is_attached(key.first) && request_keys_.erase(key) > 0;
     });
+    std::erase_if(rounds_, [&](const auto& entry) { return interrupt_lookup(entry.second, now); });
     for (auto& [number, round] : rounds_) request_missing_pages(number, round);
   }
   const Instant read_time = reads_.poll(now);
   return rounds_.empty() ? read_time : std::min(read_time, next_check_time_);
 }
 
-void QueryService::start_round(Round round) {
-  const std::uint32_t shard_count = get_shard_count(*authority_.get_metadata().definition);
-  round.pages.resize(shard_count);
-  round.request_times.assign(shard_count, {});
+void QueryService::start_round(Round round, Duration remote_delay) {
+  round.pages.resize(get_shard_count(*authority_.get_metadata().definition));
+  round.request_times.clear();
   round.earlier_indexes.clear();
   for (ShardId shard{}; proto::ShardPage & page : round.pages) {
     round.earlier_indexes.push_back(std::exchange(page, {}).log_index());
-    page.set_is_ready(round.query.has_unique_key() && shard != directory_shard &&
-                      shard != get_own_shard());
+    const bool is_own = shard == get_own_shard();
+    page.set_is_ready(is_first_lookup(round.query) && shard != directory_shard && !is_own);
+    round.request_times.push_back(page.is_ready() ? Instant::max()
+                                                  : environment_.get_time() +
+                                                        (is_own ? Duration{} : remote_delay));
     shard = get_successor(shard);
   }
   const auto entry = rounds_.emplace(++last_round_number_, std::move(round)).first;
@@ -107,14 +138,14 @@ void QueryService::start_round(Round round) {
 void QueryService::request_missing_pages(std::uint64_t round_number, Round& round) {
   const Instant now = environment_.get_time();
   const ShardId own_shard = get_own_shard();
-  const bool is_lookup = round.query.has_unique_key();
+  const bool is_lookup = is_first_lookup(round.query);
   const auto add_own_page = [this, round_number](proto::ShardPage page) {
     page.set_request_number(round_number);
     add_page(get_own_shard(), std::move(page));
   };
   for (ShardId shard{}; to_number(shard) < round.pages.size(); shard = get_successor(shard)) {
     Instant& request_time = round.request_times[to_number(shard)];
-    if (round.pages[to_number(shard)].is_ready() || now < request_time) continue;
+    if (now < request_time) continue;
     if (shard == own_shard) {
       if (reads_.queue_read(round.query, !is_lookup || shard == directory_shard, add_own_page))
         request_time = Instant::max();
@@ -134,39 +165,70 @@ void QueryService::request_missing_pages(std::uint64_t round_number, Round& roun
 void QueryService::add_page(ShardId source, proto::ShardPage page) {
   const auto entry = rounds_.find(page.request_number());
   if (entry == rounds_.end()) return;
-  if (!page.is_ready())
-    return send_reply(rounds_.extract(entry).mapped().request_key, std::nullopt);
-  entry->second.pages.at(to_number(source)) = std::move(page);
-  if (!std::ranges::all_of(entry->second.pages, &proto::ShardPage::is_ready))
-    return request_missing_pages(entry->first, entry->second);
+  Round& round = entry->second;
+  if (std::optional<proto::IndexReply> reply = find_early_reply(round.query, source, page))
+    return send_reply(rounds_.extract(entry).mapped().request_key, std::move(*reply));
+  round.pages.at(to_number(source)) = std::move(page);
+  round.request_times[to_number(source)] = round.query.key_owner() != 0
+                                               ? environment_.get_time() + verification_interval
+                                               : Instant::max();
+  if (!std::ranges::all_of(round.pages, &proto::ShardPage::is_ready))
+    return request_missing_pages(entry->first, round);
   finish_round(std::move(rounds_.extract(entry).mapped()));
 }
 
 void QueryService::finish_round(Round round) {
-  if (round.query.has_unique_key())
-    return send_reply(round.request_key, merge_key_pages(round.pages));
+  if (round.query.has_unique_key()) return finish_lookup_round(std::move(round));
   if (!covers_all_transfers(round.pages, round.earlier_indexes))
     return start_round(std::move(round));
   std::set<ObjectId> ids = collect_uninitialized_transits(round.pages);
   if (round.awaited_ids)
     std::erase_if(ids, [&](ObjectId id) { return !round.awaited_ids->contains(id); });
-  if (!ids.empty()) {
-    round.awaited_ids = std::move(ids);
-    return environment_.get_time() - round.start_time < transit_timeout
+  if (!ids.empty() && !round.query.skips_creation_wait()) {
+    const bool is_first_wait = !std::exchange(round.awaited_ids, std::move(ids));
+    return is_first_wait || environment_.get_time() - round.start_time < transit_timeout
                ? start_round(std::move(round))
-               : send_reply(round.request_key, std::nullopt);
+               : send_reply(round.request_key, make_unready_reply());
   }
   proto::IndexPage page = merge_shard_pages(round.query, round.pages);
-  const bool is_ready = !has_unready_character(round.query, page);
-  send_reply(round.request_key, is_ready ? std::optional(std::move(page)) : std::nullopt);
+  if (has_unready_character(round.query, page))
+    return send_reply(round.request_key, make_unready_reply());
+  const std::uint32_t byte_count = measure_oversized_page(round.query, page);
+  send_reply(round.request_key,
+             byte_count != 0 ? make_oversized_reply(byte_count) : make_page_reply(std::move(page)));
 }
 
-void QueryService::send_reply(const RequestKey& key, std::optional<proto::IndexPage> page) {
+void QueryService::finish_lookup_round(Round round) {
+  const proto::ShardPage& directory_page = round.pages.at(to_number(directory_shard));
+  const proto::ShardPage& own_page = round.pages.at(to_number(get_own_shard()));
+  const auto& entries = directory_page.page().entries();
+  const ObjectId owner = entries.empty() ? ObjectId{} : read_key_id(entries[0].key());
+  if (owner == ObjectId{} || has_freed_key(own_page, get_own_shard(), owner))
+    return send_reply(round.request_key, make_page_reply({}));
+  // Only an erasure frees the key of an account, and shard 0 confirms that.
+  if (round.pages.size() == 1 || directory_page.has_key_owner() ||
+      round.query.unique_key().starts_with(account_key_prefix) ||
+      round.verification_count++ == key_verification_round_count) {
+    return send_reply(round.request_key, make_page_reply(make_key_page(owner)));
+  }
+  if (is_first_lookup(round.query))
+    round.interruption_time = environment_.get_time() + verification_interval;
+  round.query.set_key_owner(to_number(owner));
+  const Duration remote_delay = own_page.has_key_owner() ? verification_interval : Duration{};
+  start_round(std::move(round), remote_delay);
+}
+
+bool QueryService::interrupt_lookup(const Round& round, Instant now) {
+  if (now < round.interruption_time) return false;
+  proto::IndexReply reply = make_page_reply(make_key_page(ObjectId{round.query.key_owner()}));
+  reply.set_is_unready(true);
+  send_reply(round.request_key, std::move(reply));
+  return true;
+}
+
+void QueryService::send_reply(const RequestKey& key, proto::IndexReply reply) {
   request_keys_.erase(key);
-  proto::IndexReply reply;
   reply.set_request_number(key.second);
-  reply.set_is_unready(!page);
-  if (page) *reply.mutable_page() = std::move(*page);
   proto::FromReplica message;
   message.set_index_reply(reply.SerializeAsString());
   sessions_.send(key.first, message);

@@ -39,6 +39,9 @@ class QueryService {
     Instant start_time;  // That of the request's first round.
     // The uninitialized objects that every round of the request has found in transit.
     std::optional<std::set<ObjectId>> awaited_ids;
+    int verification_count = 0;  // The started rounds with query.key_owner.
+    // A lookup is then unready, so that its node can send others. That repeats it with key_owner.
+    Instant interruption_time = Instant::max();
     // By shard:
     std::vector<proto::ShardPage> pages;
     std::vector<Instant> request_times;          // From when its page is to be requested.
@@ -48,12 +51,15 @@ class QueryService {
   [[nodiscard]] ShardId get_own_shard() const {
     return ShardId{authority_.get_metadata().definition->shard()};
   }
-  void start_round(Round round);
+  // The other shards are asked only after `remote_delay`.
+  void start_round(Round round, Duration remote_delay = {});
   void request_missing_pages(std::uint64_t round_number, Round& round);
   void add_page(ShardId source, proto::ShardPage page);
   void finish_round(Round round);
-  // Without a page the reply is unready.
-  void send_reply(const RequestKey& key, std::optional<proto::IndexPage> page);
+  void finish_lookup_round(Round round);
+  // Returns whether it has replied.
+  bool interrupt_lookup(const Round& round, Instant now);
+  void send_reply(const RequestKey& key, proto::IndexReply reply);
 
   Environment& environment_;
   const Authority& authority_;

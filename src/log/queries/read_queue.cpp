@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "core/planted_bugs.h"
+#include "index/saved_fields.h"
 
 namespace nimbara::shard {
 namespace {
@@ -49,14 +50,9 @@ Instant ReadQueue::poll(Instant now) {
   for (int entry_count = 0; entry_count < max_poll_entry_count && has_due_read(); ++entry_count) {
     Read read = std::move(reads_.front());
     reads_.pop_front();
-    if (!awaits_creations(read)) {
-      entry_count += answer_read(read, now);
-    } else if (read.expiry_time == Instant{} || now < read.expiry_time) {
-      if (read.expiry_time == Instant{}) read.expiry_time = now + creation_timeout;
-      waiting_reads_.push_back(std::move(read));
-    } else {
-      read.handle_page({});
-    }
+    if (!awaits_creations(read) && answer_read(read, now, entry_count)) continue;
+    if (read.expiry_time == Instant{}) read.expiry_time = now + creation_timeout;
+    now < read.expiry_time ? waiting_reads_.push_back(std::move(read)) : read.handle_page({});
   }
   Instant deadline = has_due_read() ? now : Instant::max();
   if (!waiting_reads_.empty())
@@ -70,19 +66,35 @@ bool ReadQueue::has_due_read() const {
 }
 
 bool ReadQueue::awaits_creations(Read& read) {
-  if (!read.query.has_schema() || !read.query.awaits_creation()) return false;
+  if (!read.query.has_schema() || !read.query.awaits_creation() || read.query.skips_creation_wait())
+    return false;
   const IndexSet::Index* index = authority_.get_state().indexes.find_index(read.query.schema());
   if (index == nullptr || !index->is_ready()) return false;  // Its page is unready.
   if (!read.creation_number) read.creation_number = creations_.find_last_number(index->schema);
   return !read.creation_number || !creations_.has_initialized(index->schema, *read.creation_number);
 }
 
-int ReadQueue::answer_read(const Read& read, Instant now) {
+bool ReadQueue::answer_read(Read& read, Instant now, int& entry_count) {
   proto::ShardPage page = reader_.read_page(read.query, now);
-  const int entry_count =
+  entry_count +=
       page.page().entries_size() + page.transit_entries_size() + page.loan_entries_size();
+  // Omitting an object that was created during the wait would show half of its transaction.
+  if (read.creation_number && std::ranges::any_of(page.page().entries(), [](const auto& entry) {
+        return !read_is_initialized(entry.object().data());
+      })) {
+    read.creation_number.reset();
+    return false;
+  }
+  if (const std::uint32_t byte_count = measure_oversized_page(read.query, page.page())) {
+    page.Clear();
+    page.set_is_ready(true);
+    page.set_oversized_byte_count(byte_count);
+  } else if (page.is_ready() && read.creation_number) {
+    for (const ObjectId id : creations_.collect_imports(read.query.schema()))
+      page.add_uninitialized_imports(to_number(id));
+  }
   read.handle_page(std::move(page));
-  return entry_count;
+  return true;
 }
 
 Instant ReadQueue::request_barrier(Instant now) {

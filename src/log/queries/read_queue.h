@@ -39,8 +39,8 @@ class ReadQueue {
   }
   [[nodiscard]] bool has_due_read() const;
   [[nodiscard]] bool awaits_creations(Read& read);
-  // Returns the number of entries that it has read.
-  int answer_read(const Read& read, Instant now);
+  // Returns false if it must wait again. It adds the entries that it has read to `entry_count`.
+  [[nodiscard]] bool answer_read(Read& read, Instant now, int& entry_count);
   [[nodiscard]] Instant request_barrier(Instant now);
 
   const Authority& authority_;

@@ -2,9 +2,17 @@
 
 #include "core/planted_bugs.h"
 #include "index/saved_fields.h"
-#include "protocol/codec/districts.h"
+#include "log/queries/key_lookup.h"
 
 namespace nimbara::shard {
+namespace {
+
+bool is_omitted(const proto::IndexQuery& query, const proto::ObjectData& data) {
+  return query.has_schema() && (is_service_character(data) ||
+                                (query.skips_creation_wait() && !read_is_initialized(data)));
+}
+
+}  // namespace
 
 void ShardReader::handle_applied(const ApplyResult& result, Instant now) {
   if (transit_) transit_->handle_applied(result, now);
@@ -12,7 +20,7 @@ void ShardReader::handle_applied(const ApplyResult& result, Instant now) {
 }
 
 proto::ShardPage ShardReader::read_page(const proto::IndexQuery& query, Instant now) {
-  if (query.has_unique_key()) return read_key_owner(query.unique_key());
+  if (query.has_unique_key()) return read_key_page(authority_, query);
   proto::ShardPage reply;
   if (query.has_schema()) {
     const IndexSet::Index* index = authority_.get_state().indexes.find_index(query.schema());
@@ -32,32 +40,13 @@ proto::ShardPage ShardReader::read_page(const proto::IndexQuery& query, Instant 
   return reply;
 }
 
-proto::ShardPage ShardReader::read_key_owner(const std::string& key) const {
-  const ShardMetadata& metadata = authority_.get_metadata();
-  proto::ShardPage reply;
-  reply.set_is_ready(true);
-  reply.set_log_index(to_number(metadata.index));
-  const auto add_id = [&](ObjectId id) {
-    if (id != ObjectId{}) reply.mutable_page()->add_entries()->set_key(make_online_key(id));
-  };
-  if (ShardId{metadata.definition->shard()} == directory_shard) {
-    add_id(authority_.find_key_owner(key));
-    return reply;
-  }
-  for (const auto& [position, forwarded] : metadata.transfers.forwarded_messages) {
-    const proto::KeyClaimNotice& notice = forwarded->key_claim();
-    add_id(ObjectId{notice.releases_key() ? notice.object() : forwarded->deleted_object()});
-  }
-  return reply;
-}
-
 proto::IndexPage ShardReader::read_entries(const proto::IndexQuery& query,
                                            const PagedMap& keys) const {
   PageBuilder builder(query);
   keys.visit_keys(query.start_key(), query.end_key(), query.is_descending(),
                   [&](const std::string& key) {
                     const Object& object = authority_.get_store().get(read_key_id(key));
-                    if (query.has_schema() && is_service_character(*object.data)) return true;
+                    if (is_omitted(query, *object.data)) return true;
                     return builder.add_entry([&] { return make_index_entry(query, key, object); });
                   });
   return builder.take_page();
@@ -77,7 +66,7 @@ void ShardReader::merge_loans(const proto::IndexQuery& query, proto::ShardPage& 
       }
       std::optional<std::string> key = make_query_key(query, root);
       if (key && key->starts_with(outdated_key_prefix)) reply.set_is_ready(false);
-      if (key && is_in_range(query, *key))
+      if (key && is_in_range(query, *key) && !is_omitted(query, *root.data))
         loan_entries.push_back(make_index_entry(query, std::move(*key), root));
     }
   }

@@ -14,9 +14,6 @@ class ShardReader {
   [[nodiscard]] proto::ShardPage read_page(const proto::IndexQuery& query, Instant now);
 
  private:
-  // Shard 0 lists the key's owner. Another shard lists the objects whose keys it has freed, and of
-  // which shard 0 may not know yet.
-  [[nodiscard]] proto::ShardPage read_key_owner(const std::string& key) const;
   [[nodiscard]] proto::IndexPage read_entries(const proto::IndexQuery& query,
                                               const PagedMap& keys) const;
   // Adds the roots of the pending loans to reply.page, or to reply.loan_entries.

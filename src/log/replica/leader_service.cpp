@@ -112,6 +112,11 @@ void LeaderService::handle_row_request(const Request& request) {
   administration_.handle_row_request(request.connection, request.message.row_request());
 }
 
+void LeaderService::handle_message_request(const Request& request) {
+  dispatcher_.extend_window(sessions_.get_session(request.connection),
+                            ObjectId{request.message.message_request()});
+}
+
 // From a node, the message acknowledges an administrator's request.
 void LeaderService::handle_drain_node(const Request& request) {
   if (request.role == Role::simulation) {

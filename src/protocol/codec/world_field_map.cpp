@@ -30,8 +30,11 @@ std::uint64_t WorldFieldMap::get_highest_version() const {
 bool WorldFieldMap::is_newer(const proto::WorldField& field) const {
   const proto::WorldField* current = find_field(field.name());
   if (current == nullptr) return true;
-  return field.version() != current->version() ? field.version() > current->version()
-                                               : field.value() > current->value();
+  const auto get_order = [](const proto::WorldField& assignment) {
+    return std::tuple(assignment.version(), assignment.writer(),
+                      std::string_view(assignment.value()));
+  };
+  return get_order(field) > get_order(*current);
 }
 
 const proto::WorldField* WorldFieldMap::find_field(std::string_view name) const {

@@ -89,8 +89,13 @@ const proto::FieldDefinition& read_world_field_name(lua_State* state, Invocation
 
 int get_world_field(lua_State* state, Invocation& invocation) {
   const proto::FieldDefinition& field = read_world_field_name(state, invocation);
-  const auto value = invocation.hold_input<proto::Value>(
-      field.name(), [&] { return game::get_world_field(invocation.get_transaction(), field); });
+  const auto read = [&] { return game::get_world_field(invocation.get_transaction(), field); };
+  // The run's own value is no input, and may have an id that only this run has assigned.
+  if (game::has_assigned_world_field(invocation.get_transaction(), field.name())) {
+    push_value(state, read());
+    return 1;
+  }
+  const auto value = invocation.hold_input<proto::Value>(field.name(), read, field.name());
   invocation.get_digest().add_bytes(value.SerializeAsString());
   push_value(state, value);
   return 1;

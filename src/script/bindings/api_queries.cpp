@@ -18,6 +18,19 @@ constexpr std::int64_t field_cost = 20;
 constexpr std::size_t bytes_per_instruction = 8;
 constexpr int max_channel_message_count = 2'048;
 
+// Returns what an entry shows of `data`.
+std::string encode_entry_values(const proto::IndexQuery& query, const proto::ObjectData& data) {
+  if (query.omits_objects()) return {};
+  proto::Value::Table values;
+  for (auto& [name, value] : game::collect_saved_fields(data)) {
+    proto::Field& field = *values.add_fields();
+    field.set_name(name);
+    *field.mutable_value() = std::move(value);
+  }
+  return fmt::format("{} {} {} {} {}", data.state_version(), data.balance(), data.unique_key(),
+                     game::get_public_state(data).name(), values.SerializeAsString());
+}
+
 // Returns the saved page, with the changes that the transaction has made so far.
 proto::IndexPage fetch_page(lua_State* state, Invocation& invocation,
                             const proto::IndexQuery& query) {
@@ -35,12 +48,22 @@ proto::IndexPage fetch_page(lua_State* state, Invocation& invocation,
   std::vector<proto::IndexEntry> changed_entries;
   for (const TouchedObject& touched : touched_objects) {
     const Object* object = transaction.get_store().find(touched.id);
+    const Object* before = touched.before ? &*touched.before : nullptr;
+    const std::optional<std::string> former_key = find_key(before);
+    std::optional<std::string> key = find_key(object);
+    if (before != nullptr && (former_key || key)) {
+      const std::string former_values = encode_entry_values(query, *before->data);
+      if (former_key == key && before->pose == object->pose &&
+          former_values == encode_entry_values(query, *object->data)) {
+        continue;
+      }
+      // The entry shows values that the script may not have read, and the page must be as recent.
+      invocation.get_digest().add_bytes(former_values);
+    }
     changed_ids.insert(touched.id);
     // The saved page needs a replacement for each entry that the transaction may have removed.
-    if (find_key(touched.before ? &*touched.before : nullptr))
-      saved_query.set_max_entry_count(saved_query.max_entry_count() + 1);
-    if (std::optional<std::string> key = find_key(object))
-      changed_entries.push_back(make_index_entry(query, std::move(*key), *object));
+    if (former_key) saved_query.set_max_entry_count(saved_query.max_entry_count() + 1);
+    if (key) changed_entries.push_back(make_index_entry(query, std::move(*key), *object));
   }
   const proto::IndexPage* saved_page =
       invocation.get_host().request_page(saved_query, invocation.start_query(query.start_key()));

@@ -36,12 +36,6 @@ InstanceId read_instance(lua_State* state, int index) {
   return InstanceId{instance->id()};
 }
 
-double get_distance_m(const Pose& first, const Pose& second) {
-  return first.instance == second.instance
-             ? to_meters(get_distance(first.position, second.position))
-             : HUGE_VAL;
-}
-
 int measure_distance(lua_State* state, Invocation& /*invocation*/) {
   const Pose first = read_pose(state, 1);
   lua_pushnumber(state, get_distance_m(first, read_pose(state, 2)));
@@ -96,36 +90,46 @@ int set_route(lua_State* state, Invocation& invocation) {
   return 0;
 }
 
-bool is_near(const Object& object, const Pose& center, double radius_m) {
-  return (object.layers & proto::LAYER_FINE) != 0 &&
-         get_distance_m(center, object.pose) <= radius_m;
+bool has_fields_of_other_version(const game::Content& content, const Object& object) {
+  const proto::TypeDefinition* type = content.find_type(object);
+  return type != nullptr && object.data->state_version() != type->version() &&
+         std::ranges::count(type->fields(), proto::FieldDefinition::VISIBILITY_PUBLIC,
+                            &proto::FieldDefinition::visibility) > 0;
 }
 
 // Omits the objects that the handler has created. The partition's own objects are newer than their
 // ghosts.
-std::vector<Object> copy_nearby_objects(Invocation& invocation, const Pose& center,
-                                        double radius_m) {
-  const ObjectStore* ghosts = invocation.get_host().request_ghosts(center, to_quanta(radius_m));
-  if (ghosts == nullptr) invocation.wait_for_rerun();
-  const ObjectStore& store = invocation.get_transaction().get_store();
-  const auto is_listed = [&](const Object& object) {
-    return is_near(object, center, radius_m) && !invocation.get_transaction().is_new_id(object.id);
-  };
-  std::vector<Object> objects;
-  std::ranges::copy_if(store.get_elements(), std::back_inserter(objects), is_listed);
-  std::ranges::copy_if(
-      ghosts->get_elements(), std::back_inserter(objects),
-      [&](const Object& ghost) { return is_listed(ghost) && store.find(ghost.id) == nullptr; });
-  return objects;
+std::vector<Object> copy_nearby_objects(Invocation& invocation, const Search& search) {
+  std::optional<std::vector<Object>> objects =
+      invocation.get_host().request_ghosts(search, invocation.get_parties());
+  if (!objects) invocation.wait_for_rerun();
+  const game::Transaction& transaction = invocation.get_transaction();
+  const ObjectStore& store = transaction.get_store();
+  std::erase_if(*objects, [&](const Object& ghost) { return store.find(ghost.id) != nullptr; });
+  std::ranges::copy_if(store.get_elements(), std::back_inserter(*objects),
+                       [&](const Object& object) {
+                         return search.finds_object(object) && !transaction.is_new_id(object.id);
+                       });
+  std::vector<Object> unmigrated_objects;
+  std::ranges::copy_if(*objects, std::back_inserter(unmigrated_objects), [&](const Object& object) {
+    return has_fields_of_other_version(transaction.get_content(), object);
+  });
+  if (!unmigrated_objects.empty()) {
+    invocation.get_host().request_migrations(search, unmigrated_objects);
+    invocation.wait_for_rerun();
+  }
+  std::ranges::sort(*objects, {}, &Object::id);
+  return std::move(*objects);
 }
 
 // Nearest first.
-std::vector<Object> collect_nearby(Invocation& invocation, const Pose& center, double radius_m) {
+std::vector<Object> collect_nearby(Invocation& invocation, const Search& search) {
   ReadDigest& digest = invocation.get_digest();
-  digest.add_pose(center);
-  digest.add_number(std::bit_cast<std::uint64_t>(radius_m));
+  digest.add_pose(search.center);
+  digest.add_number(std::bit_cast<std::uint64_t>(search.radius_m));
+  digest.add_number(search.kind);
   auto objects = invocation.hold_input<std::vector<Object>>(
-      "", [&] { return copy_nearby_objects(invocation, center, radius_m); });
+      search.type_name, [&] { return copy_nearby_objects(invocation, search); }, search);
   for (const Object& object : objects) {
     digest.add_number(to_number(object.id));
     digest.add_pose(object.pose);
@@ -138,10 +142,10 @@ std::vector<Object> collect_nearby(Invocation& invocation, const Pose& center, d
   });
   for (const TouchedObject& touched : touched_objects) {
     const Object* object = transaction.get_store().find(touched.id);
-    if (object != nullptr && is_near(*object, center, radius_m)) objects.push_back(*object);
+    if (object != nullptr && search.finds_object(*object)) objects.push_back(*object);
   }
   std::ranges::sort(objects, {}, [&](const Object& object) {
-    return std::pair{get_distance_m(center, object.pose), object.id};
+    return std::pair{get_distance_m(search.center, object.pose), object.id};
   });
   return objects;
 }
@@ -163,14 +167,12 @@ void push_nearby_object(lua_State* state, const game::Content& content, const Ob
   lua_pushnumber(state, distance_m);
   lua_setfield(state, -2, "distance");
 
-  proto::ObjectData public_data;
-  public_data.set_public_state(object.data->public_state());
   const proto::TypeDefinition* type = content.find_type(type_name);
   lua_newtable(state);
   for (const proto::FieldDefinition& field :
        (type != nullptr ? *type : proto::TypeDefinition::default_instance()).fields()) {
     if (field.visibility() != proto::FieldDefinition::VISIBILITY_PUBLIC) continue;
-    push_value(state, game::get_field(public_data, field));
+    push_value(state, game::get_field(*object.data, field));
     lua_setfield(state, -2, field.name().c_str());
   }
   lua_setfield(state, -2, "fields");
@@ -186,15 +188,13 @@ int find_nearby(lua_State* state, Invocation& invocation) {
   const std::string_view type_name = luaL_optstring(state, filter + 1, "");
   if (!kind.empty() && parse_kind(kind) == proto::KIND_UNKNOWN)
     raise_error(state, fmt::format("'{}' is not a kind", kind));
-  const std::vector<Object> objects = collect_nearby(invocation, center, radius_m);
+  const std::vector<Object> objects =
+      collect_nearby(invocation, {center, radius_m, parse_kind(kind), std::string(type_name)});
 
   game::Transaction& transaction = invocation.get_transaction();
   lua_newtable(state);
   for (lua_Integer count = 0; const Object& object : objects) {
-    if (object.id == origin || (!kind.empty() && get_kind_name(game::get_kind(object)) != kind) ||
-        (!type_name.empty() && game::get_type_name(object) != type_name)) {
-      continue;
-    }
+    if (object.id == origin) continue;
     transaction.record_pose_read(object.id);
     push_nearby_object(state, transaction.get_content(), object,
                        get_distance_m(center, object.pose));

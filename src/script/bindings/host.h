@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <variant>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "core/time.h"
 #include "objects/object_store.h"
 #include "protocol/index.pb.h"
+#include "script/bindings/read_scope.h"
 
 namespace nimbara::script {
 
@@ -38,9 +40,13 @@ class Host {
   // Returns nullptr until the page has arrived.
   [[nodiscard]] virtual const proto::IndexPage* request_page(const proto::IndexQuery& query,
                                                              const RunPrefix& prefix) = 0;
-  // Returns saved copies of at least the visible objects within `radius`, or nullptr.
-  [[nodiscard]] virtual const ObjectStore* request_ghosts(const Pose& center,
-                                                          std::int32_t radius) = 0;
+  // Returns copies of the objects of other partitions that `search` finds, and possibly of this
+  // one's. They are no older than the `parties` and the pages that the run has read.
+  [[nodiscard]] virtual std::optional<std::vector<Object>> request_ghosts(
+      const Search& search, std::span<const ObjectId> parties) = 0;
+  // The next run waits until `search` finds none of `objects` in its present version.
+  virtual void request_migrations(const Search& /*search*/,
+                                  const std::vector<Object>& /*objects*/) {}
   // Returns the version for the handler's assignments of world fields. The default is for a host
   // whose transactions no log saves.
   [[nodiscard]] virtual std::optional<std::uint64_t> request_world_field_version() { return 1; }
@@ -54,9 +60,11 @@ class Host {
   // Equal for the reruns of a handler, so that it asks for the same objects again.
   [[nodiscard]] virtual std::uint64_t get_random_seed() = 0;
   // Returns the result of `read`, or the value that an earlier run got for the same `key` before a
-  // query. The key identifies the input and everything that the run has read before it.
+  // query. The key identifies the input and everything that the run has read before it. A value
+  // is read again once another handler of the partition has changed its `scope`.
   [[nodiscard]] virtual HeldValue hold_input(std::uint64_t /*key*/,
-                                             const std::function<HeldValue()>& read) {
+                                             const std::function<HeldValue()>& read,
+                                             const std::optional<ReadScope>& /*scope*/) {
     return read();
   }
   // Changes whenever the root's pose changes other than by its movement.

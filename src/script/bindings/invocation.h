@@ -47,10 +47,11 @@ class Invocation {
   [[nodiscard]] RunPrefix start_query(std::string_view request);
   // As Host::hold_input. `name` distinguishes the inputs of one type.
   template <typename Value>
-  [[nodiscard]] Value hold_input(std::string_view name, const std::function<HeldValue()>& read) {
+  [[nodiscard]] Value hold_input(std::string_view name, const std::function<HeldValue()>& read,
+                                 const std::optional<ReadScope>& scope = {}) {
     digest_.add_bytes(name);
     digest_.add_number(HeldValue(std::in_place_type<Value>).index());
-    return std::get<Value>(host_->hold_input(digest_.get_value(), read));
+    return std::get<Value>(host_->hold_input(digest_.get_value(), read, scope));
   }
   // Returns the pose that the script sees. Built-in rules use the present one.
   [[nodiscard]] Pose read_root_pose(const Object& root);

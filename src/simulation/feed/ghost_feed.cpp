@@ -102,10 +102,9 @@ bool GhostFeed::request_door_topics(InstanceId instance, const Rectangle& area,
   return is_ready;
 }
 
-bool GhostFeed::request_ghosts(const Cell& fine_cell, Instant now, bool includes_new_placements) {
-  const bool is_ready =
-      request_topic({proto::LAYER_FINE, fine_cell}, whole_area, /*shard_margin=*/0, now,
-                    includes_new_placements ? Access::read_with_new_placements : Access::read);
+bool GhostFeed::request_ghosts(const Cell& fine_cell, Instant now, Instant min_time) {
+  const bool is_ready = request_topic({proto::LAYER_FINE, fine_cell}, whole_area,
+                                      /*shard_margin=*/0, now, Access::read, min_time);
   if (!is_ready) send_requests();
   return is_ready;
 }
@@ -201,8 +200,7 @@ void GhostFeed::add_silent_shards(proto::Heartbeat& heartbeat) const {
 }
 
 bool GhostFeed::request_topic(const Topic& topic, const Rectangle& area, std::int32_t shard_margin,
-                              Instant now, Access access) {
-  const bool includes_new_placements = access == Access::read_with_new_placements;
+                              Instant now, Access access, Instant min_time) {
   Instant snapshot_time = own_feed_.request_topic(topic, now).value_or(Instant::max());
   boost::container::small_vector<Neighbour*, 3> neighbours;
   const auto request_from_shard = [&](ShardId shard) {
@@ -216,9 +214,9 @@ bool GhostFeed::request_topic(const Topic& topic, const Rectangle& area, std::in
     std::ranges::for_each(find_nearby_districts(neighbours_.get_layout(), area, shard_margin),
                           request_from_shard);
   }
-  if (includes_new_placements) snapshot_time = std::max(snapshot_time, definition_time_);
   if (snapshot_time == Instant::max()) return false;
-  if (neighbours.empty() && !includes_new_placements) return true;
+  if (neighbours.empty() && min_time == Instant::min()) return true;
+  snapshot_time = neighbours.empty() ? min_time : std::max(snapshot_time, min_time);
   const auto confirm_feed = [&](ShardFeed& feed) {
     feed.request_confirmation(snapshot_time, now);
     return feed.get_confirmed_time() >= snapshot_time;

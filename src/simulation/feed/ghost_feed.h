@@ -36,10 +36,12 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
   // Otherwise it subscribes to them at once.
   [[nodiscard]] bool load_doors(const Pose& pose, Vector3 end);
   // Keeps the visible roots of `fine_cell` subscribed for some seconds, in every shard, since any
-  // may have sent one there. Returns whether get_ghosts has them. With `includes_new_placements` it
-  // also waits for the placements of the latest definition.
-  bool request_ghosts(const Cell& fine_cell, Instant now, bool includes_new_placements = false);
+  // may have sent one there. Returns whether get_ghosts has them as of `min_time` or later.
+  bool request_ghosts(const Cell& fine_cell, Instant now, Instant min_time);
+  // The placements of the latest definition were saved by this time.
+  [[nodiscard]] Instant get_definition_time() const { return definition_time_; }
   // Returns whether get_ghosts has everything that the node's own shard had saved at `time`.
+  // Otherwise it asks for that.
   bool confirm_own_feed(Instant time, Instant now);
   // Sends the new subscriptions, and ends those that were not requested recently.
   void flush_subscriptions(Instant now);
@@ -64,7 +66,7 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
   [[nodiscard]] const ObjectStore& get_ghosts() const { return ghosts_.get_store(); }
 
  private:
-  enum class Access : std::uint8_t { prefetch, read, read_with_new_placements };
+  enum class Access : std::uint8_t { prefetch, read };
 
   struct Neighbour : ShardLink {
     Neighbour(Environment& environment, ShardId shard_id, const std::vector<std::string>& addresses)
@@ -89,7 +91,7 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
   bool request_door_topics(InstanceId instance, const Rectangle& area, std::int32_t shard_margin,
                            Instant now, Access access);
   bool request_topic(const Topic& topic, const Rectangle& area, std::int32_t shard_margin,
-                     Instant now, Access access);
+                     Instant now, Access access, Instant min_time = Instant::min());
   // Returns false if a forced recovery may have lost the state of the neighbour's copies.
   [[nodiscard]] bool observe_neighbour(Neighbour& neighbour);
   void merge_update(ShardId shard, ShardFeed& feed, const proto::FeedUpdate& update);

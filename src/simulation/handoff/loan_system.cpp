@@ -65,7 +65,9 @@ void LoanSystem::receive_loan(const proto::Message& message) {
 void LoanSystem::handle_recall(const proto::HandoffOrder& order) {
   const MessageId id = loans_.find_loan(ObjectId{order.recalled_root()});
   if (id == MessageId{} || writer_.get_store().contains(ObjectId{order.actor()})) return;
-  recall_loan(loans_.get_entries().at(id), order.priority(), ObjectId{order.actor()});
+  LoanTable::Entry& loan = loans_.get_entries().at(id);
+  recall_loan(loan, order.priority(), ObjectId{order.actor()});
+  if (order.has_creation_wait()) loan.recall.mutable_creation_wait();
 }
 
 bool LoanSystem::defer_message(const proto::Message& message) {

@@ -224,6 +224,7 @@ void Partition::resume_unlocked_roots() {
   refresh_changed_roots();
   for (const ObjectId id : loans_.take_unlocked_roots()) {
     if (!has_object(id)) continue;
+    writer_.record_arrival(id);
     // A borrower with an earlier definition may have returned values that are hidden by now.
     fields_.update_with_contents(id, /*deadline=*/Instant::min());
     movement_.refresh_root(store_.get(id));

@@ -1,9 +1,9 @@
 // The jobs of one partition's background handlers, each for one call.
 //
 // The work per poll is bounded however many of them wait. A job that waits for a query is not
-// polled. Of the others, only a limited number are active, and ask for their objects; the rest are
-// queued by age. An active job without progress becomes stalled, and those take turns, so a shard
-// that is down delays no other fetch.
+// polled. Of those that wait for an object, only a limited number are active, and ask for it; the
+// rest are queued. An active job without progress becomes stalled. The stalled jobs take turns, and
+// so do those that wait for a search or a condition.
 #pragma once
 
 #include "simulation/scripts/retry_schedule.h"
@@ -23,7 +23,7 @@ class BackgroundJobs {
   [[nodiscard]] ScriptJob& start_job(ObjectId root, const RetryKey& call,
                                      Duration priority_advance);
   void suspend_job(ObjectId root, const RetryKey& call);
-  void erase_job(ObjectId root, const RetryKey& call) { erase_entry(entries_.find({root, call})); }
+  void erase_job(ObjectId root, const RetryKey& call);  // It may be absent.
   void release_root(ObjectId root);
   [[nodiscard]] bool has_jobs(ObjectId root) const;
 
@@ -37,6 +37,9 @@ class BackgroundJobs {
   // Returns whether `call` has a job whose next run would get no further.
   [[nodiscard]] bool is_waiting(ObjectId root, const RetryKey& call);
   void erase_jobs_without_cause(ObjectId root);
+  // A root may have very many waiting messages, so passes ignore their jobs. Instead this returns
+  // each one once when it can proceed.
+  [[nodiscard]] std::vector<RetryKey> take_ready_messages(ObjectId root);
 
   // Returns whether a job waited for the reply.
   bool handle_target_reply(const proto::TargetReply& reply);
@@ -50,15 +53,24 @@ class BackgroundJobs {
   struct Entry;
   using Queue = std::map<std::uint64_t, Entry*>;  // By job number.
 
+  using Key = std::pair<ObjectId, RetryKey>;
+
+  // The jobs of which each poll examines a limited number.
+  struct Rotation {
+    Queue jobs;
+    std::uint64_t last_number = 0;
+  };
+
   struct Entry {
+    const Key* key = nullptr;
     std::optional<ScriptJob> job;
     bool is_ready = false;
     std::uint64_t pass_number = 0;
-    Queue* queue = nullptr;  // One of the three below, if the job needs polls.
+    Queue* queue = nullptr;  // One of those below, if the job needs polls.
     ObjectId awaited_object{};
     Instant stall_time;
   };
-  using Entries = std::map<std::pair<ObjectId, RetryKey>, Entry>;
+  using Entries = std::map<Key, Entry>;
 
   // Returns the root's entries.
   [[nodiscard]] std::ranges::subrange<Entries::iterator> find_entries(ObjectId root);
@@ -67,7 +79,7 @@ class BackgroundJobs {
   void end_wait(Entry& entry);
   void mark_ready(Entry& entry);
   void activate_queued_jobs();
-  void poll_stalled_jobs();
+  void poll_rotation(Rotation& rotation);
 
   SessionContext& context_;
   PartitionWriter& writer_;
@@ -76,11 +88,14 @@ class BackgroundJobs {
   Entries entries_;
   Queue queued_jobs_;
   Queue active_jobs_;
-  Queue stalled_jobs_;
+  Rotation stalled_jobs_;
+  Rotation searching_jobs_;
+  Rotation conditional_jobs_;  // They wait for a condition or a definition.
+  std::set<Key> ready_messages_;
   std::map<std::pair<ObjectId, std::uint64_t>, Entry*> waiters_;  // By object and job number.
   std::uint64_t pass_number_ = 0;
-  std::uint64_t last_stalled_number_ = 0;
-  Instant stalled_poll_time_;
+  bool activates_newest_job_ = false;  // For the next activation.
+  Instant rotation_time_;
 };
 
 }  // namespace nimbara::simulation

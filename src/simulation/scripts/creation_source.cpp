@@ -6,7 +6,11 @@ namespace nimbara::simulation {
 
 void CreationSource::refresh_root(const Object& root, const RootScriptState& state) {
   if (get_runtime() == nullptr) return;
-  if (get_runtime()->needs_initialization(root, state.saved.script())) new_ids_.insert(root.id);
+  if (get_runtime()->needs_initialization(root, state.saved.script()) &&
+      new_ids_.insert(root.id).second && writer_.get_creation_gate().is_created_locally(root.id) &&
+      get_object_counter(root.id) > last_nested_counter_) {
+    due_ids_.insert(root.id);
+  }
   if (script::has_kept_create_call(state.saved.script())) due_ids_.insert(root.id);
 }
 
@@ -16,8 +20,12 @@ Progress CreationSource::run_next_handler(const RootScriptState& state) {
   if (get_runtime()->needs_initialization(writer_.get_store().get(id), state.saved.script())) {
     if (!state.is_up_to_date || context_.has_partial_edit() || is_waiting(id, key))
       return Progress::blocked;
-    return run_once(id, game::create_transaction_name, key,
-                    std::bind_front(&script::Runtime::run_initialization, get_runtime()));
+    const std::uint32_t former_counter = context_.last_counter;
+    const Progress progress =
+        run_once(id, game::create_transaction_name, key,
+                 std::bind_front(&script::Runtime::run_initialization, get_runtime()));
+    if (context_.last_counter != former_counter) last_nested_counter_ = context_.last_counter;
+    return progress;
   }
   const std::optional<int> index = script::find_kept_create_call(state.saved.script());
   if (!index || !is_loaded(state.saved.script().failed_calls(*index).definition_version()) ||

@@ -17,7 +17,9 @@ class CreationSource final : public HandlerSource {
 
  private:
   // They become due in the next step, so a handler that creates its own type can't hold up a step.
+  // What other handlers create is due at once, so that one batch usually has both transactions.
   std::set<ObjectId> new_ids_;
+  std::uint32_t last_nested_counter_ = 0;  // That of the last id that an on_create has taken.
 };
 
 }  // namespace nimbara::simulation

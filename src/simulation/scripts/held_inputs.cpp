@@ -23,17 +23,26 @@ bool HeldInputs::start_run(Instant now) {
 }
 
 script::HeldValue HeldInputs::read_input(std::uint64_t key,
-                                         const std::function<script::HeldValue()>& read) {
+                                         const std::function<script::HeldValue()>& read,
+                                         const std::optional<script::ReadScope>& scope) {
   if (next_index_ == entries_.size() || entries_[next_index_].key != key) {
     script::HeldValue value = read();
     entries_.resize(next_index_);
     held_count_ = std::min(held_count_, next_index_);
-    entries_.push_back({key, std::move(value), run_time_});
+    entries_.push_back({key, std::move(value), run_time_, scope});
   }
   return entries_[next_index_++].value;
 }
 
 void HeldInputs::hold_read_inputs() { held_count_ = next_index_; }
+
+std::vector<script::ReadScope> HeldInputs::collect_scopes() const {
+  std::vector<script::ReadScope> scopes;
+  for (const Entry& entry : entries_) {
+    if (entry.scope) scopes.push_back(*entry.scope);
+  }
+  return scopes;
+}
 
 std::uint32_t HeldIds::choose_counter() {
   if (!is_holding_ || (counter_ != 0 && counter_ >= context_.last_counter)) return counter_;

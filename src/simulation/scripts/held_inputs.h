@@ -15,16 +15,21 @@ class HeldInputs {
   // job ends.
   bool start_run(Instant now);
   [[nodiscard]] script::HeldValue read_input(std::uint64_t key,
-                                             const std::function<script::HeldValue()>& read);
+                                             const std::function<script::HeldValue()>& read,
+                                             const std::optional<script::ReadScope>& scope);
   // Later runs get the values that this one has read so far.
   void hold_read_inputs();
   void finish_run() { entries_.resize(held_count_); }
+  void discard_values() { held_count_ = 0; }
+  // Call it after finish_run.
+  [[nodiscard]] std::vector<script::ReadScope> collect_scopes() const;
 
  private:
   struct Entry {
     std::uint64_t key = 0;
     script::HeldValue value;
     Instant read_time;
+    std::optional<script::ReadScope> scope;
   };
 
   std::vector<Entry> entries_;  // In the order of the reads.

@@ -128,8 +128,8 @@ Duration JobRunner::finish_step() {
 }
 
 ScriptJob& JobRunner::start_job(JobType type, ObjectId root, Duration priority_advance) {
-  ScriptJob::Options options{root, priority_advance, /*is_background=*/false,
-                             [this] { has_new_answer_ = true; }};
+  ScriptJob::Options options{root, priority_advance, ReservationTable::WriterType::player,
+                             /*has_remote_cause=*/false, [this] { has_new_answer_ = true; }};
   return get_jobs(type)
       .try_emplace(root, context_, writer_, parties_, std::move(options))
       .first->second;
@@ -150,11 +150,14 @@ JobResult JobRunner::run_job(ScriptJob& job, const Handler& handler, const Commi
   std::ranges::copy(job.get_pin().parties, std::back_inserter(parties));
   script::Outcome outcome;
   std::string handler_name;
+  ReservationTable& reservations = parties_.get_reservations();
+  WriteSet writes;
   const auto rule = [&](game::Transaction& transaction) {
     job.start_run(transaction);
     outcome = handler(transaction, job);
     handler_name = transaction.get_record().handler();
-    request_prerequisites(job, transaction, outcome);
+    if (!outcome.must_rerun && !reservations.is_empty()) writes = WriteSet::collect(transaction);
+    request_prerequisites(job, transaction, writes, outcome);
     if (outcome.must_rerun || outcome.is_postponed) throw game::Refusal{};
   };
   const auto run_rule = [&] {
@@ -170,6 +173,7 @@ JobResult JobRunner::run_job(ScriptJob& job, const Handler& handler, const Commi
     parties.clear();
     result = run_rule();
   }
+  if (result == JobResult::completed) reservations.mark_outdated_scopes(writes);
   for (const ObjectId party : outcome.parties) {
     if (party != root) end_maintenance(party);
   }
@@ -190,7 +194,7 @@ JobResult JobRunner::run_job(ScriptJob& job, const Handler& handler, const Commi
 }
 
 void JobRunner::request_prerequisites(ScriptJob& job, const game::Transaction& transaction,
-                                      script::Outcome& outcome) {
+                                      const WriteSet& writes, script::Outcome& outcome) {
   // Queued migrations have their own budgets, so the handler may succeed after them.
   if (const auto count =
           outcome.has_failed() ? fields_.find_final_count(outcome.migrated_ids) : std::nullopt) {
@@ -199,14 +203,9 @@ void JobRunner::request_prerequisites(ScriptJob& job, const game::Transaction& t
     outcome.error.clear();
     outcome.exceeded_limit.clear();
   }
+  if (!outcome.must_rerun && !outcome.has_failed())
+    outcome.must_rerun = job.await_reservations(writes);
   if (outcome.must_rerun) return;
-  if (parties_.has_reservations() && !outcome.has_failed()) {
-    std::vector<ObjectId> changed_ids;
-    for (const TouchedObject& touched : transaction.get_editor().get_touched_objects())
-      changed_ids.push_back(touched.id);
-    outcome.must_rerun = job.await_reservations(std::move(changed_ids));
-    if (outcome.must_rerun) return;
-  }
   std::set<ObjectId> root_ids = writer_.collect_roots_to_stop(transaction);
   if (root_ids.empty()) return;
   job.request_stopped_loans(std::move(root_ids));

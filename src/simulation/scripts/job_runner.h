@@ -60,7 +60,11 @@ class JobRunner {
   // Returns whether a built-in change of `roots` must wait for a handler's query. `job_count` is
   // SessionContext::job_count at the start of that wait, so later handlers don't prolong it.
   [[nodiscard]] bool is_reserved(std::span<const ObjectId> roots, std::uint64_t job_count) {
-    return parties_.is_reserved(roots, job_count + 1, context_.environment.get_time());
+    ReservationTable& reservations = parties_.get_reservations();
+    return !reservations.is_empty() &&
+           reservations.blocks_write({{roots.begin(), roots.end()}},
+                                     {job_count + 1, ReservationTable::WriterType::player},
+                                     context_.environment.get_time());
   }
 
   // An offline character that may have woken only for its migration or its on_create. Its timers
@@ -96,9 +100,9 @@ class JobRunner {
   JobResult run_job(ScriptJob& job, const Handler& handler, const Committer& commit,
                     std::vector<ObjectId> parties);
   // Sets outcome.must_rerun if the run depends on queued migrations or on the poses of a loan, or
-  // changes a reserved root.
+  // changes a reserved part of the state.
   void request_prerequisites(ScriptJob& job, const game::Transaction& transaction,
-                             script::Outcome& outcome);
+                             const WriteSet& writes, script::Outcome& outcome);
 
   SessionContext& context_;
   PartitionWriter& writer_;

@@ -9,6 +9,9 @@
 namespace nimbara::simulation {
 namespace {
 
+// Half of the leader's window, which other messages share.
+constexpr std::size_t min_blocking_message_count = 128;
+
 MessageKey get_key(const proto::Message& message) {
   return {MessageId{message.id()}, message.is_returned()};
 }
@@ -34,16 +37,19 @@ Progress MessageSource::run_next_handler(const RootScriptState& state) {
 }
 
 // The log delivers the messages to the next owner.
-void MessageSource::release_root(ObjectId id) {
-  const auto entry = messages_.find(id);
-  if (entry == messages_.end()) return;
-  for (const proto::Message& message : entry->second) message_keys_.erase(get_key(message));
-  messages_.erase(entry);
-}
+void MessageSource::release_root(ObjectId id) { std::ignore = take_messages(id); }
 
 bool MessageSource::queue_message(const proto::Message& message) {
   const MessageKey key = get_key(message);
-  if (message_keys_.contains(key)) return true;
+  if (message_keys_.contains(key)) {
+    // A new leader starts with the first window again.
+    const ObjectId target{message.target()};
+    if (const auto inbox = messages_.find(target); inbox != messages_.end()) {
+      inbox->second.has_new_delivery = true;
+      due_ids_.insert(target);
+    }
+    return true;
+  }
   if (message.is_recovered() || !parse_payload(message).has_script()) return false;
   if (context_.outbox.is_consumed(key)) return true;
   add_message(message);
@@ -58,46 +64,92 @@ bool MessageSource::queue_attack(const proto::Message& message) {
 
 std::vector<proto::Message> MessageSource::take_attacks(ObjectId target) {
   std::vector<proto::Message> attacks;
-  std::deque<proto::Message> queue = std::move(messages_[target]);
-  messages_.erase(target);
-  for (proto::Message& message : queue) {
-    message_keys_.erase(get_key(message));
-    parse_payload(message).has_health_change() ? attacks.push_back(std::move(message))
-                                               : add_message(message);
+  for (auto& [number, message] : take_messages(target)) {
+    if (!parse_payload(message).has_health_change()) {
+      add_message(message);
+      continue;
+    }
+    jobs_.get_background_jobs().erase_job(target, get_retry_key(message));
+    attacks.push_back(std::move(message));
   }
   return attacks;
 }
 
 void MessageSource::add_message(const proto::Message& message) {
   message_keys_.insert(get_key(message));
-  messages_[ObjectId{message.target()}].push_back(message);
+  Inbox& inbox = messages_[ObjectId{message.target()}];
+  inbox.messages.emplace(++arrival_count_, message);
+  inbox.has_new_delivery = true;
   due_ids_.insert(ObjectId{message.target()});
+}
+
+MessageSource::Messages MessageSource::take_messages(ObjectId target) {
+  auto entry = messages_.extract(target);
+  if (!entry) return {};
+  Messages messages = std::move(entry.mapped().messages);
+  for (auto& [name, waiting] : entry.mapped().waiting_messages) messages.insert(std::move(waiting));
+  for (const auto& [number, message] : messages) message_keys_.erase(get_key(message));
+  return messages;
+}
+
+MessageSource::Messages::iterator MessageSource::find_runnable_message(ObjectId target,
+                                                                       Inbox& inbox) {
+  for (const RetryKey& call : jobs_.get_background_jobs().take_ready_messages(target)) {
+    if (auto waiting = inbox.waiting_messages.extract(call.name))
+      inbox.messages.insert(std::move(waiting.mapped()));
+  }
+  auto entry = inbox.messages.begin();
+  while (entry != inbox.messages.end()) {
+    const proto::Message& message = entry->second;
+    const RetryKey key = get_retry_key(message);
+    const bool is_delayed = message.is_returned() && retries_.is_delayed(target, key);
+    if (!is_delayed && is_waiting(target, key)) {
+      inbox.waiting_messages.emplace(key.name, inbox.messages.extract(entry++));
+    } else if (is_delayed || !is_loaded(parse_payload(message).script().definition_version())) {
+      ++entry;
+    } else {
+      break;
+    }
+  }
+  return entry;
+}
+
+// The waiting messages may fill the leader's window.
+void MessageSource::request_more_messages(ObjectId target, Inbox& inbox) {
+  if (inbox.waiting_messages.size() < min_blocking_message_count ||
+      !std::exchange(inbox.has_new_delivery, false)) {
+    return;
+  }
+  proto::ToReplica request;
+  request.set_message_request(to_number(target));
+  context_.outbox.send_request(request);
 }
 
 Progress MessageSource::run_next_message(ObjectId id) {
   if (!messages_.contains(id)) return Progress::idle;
-  std::deque<proto::Message>& queue = messages_.at(id);
-  const auto message = std::ranges::find_if(queue, [&](const proto::Message& queued) {
-    const RetryKey key = get_retry_key(queued);
-    return !(queued.is_returned() && retries_.is_delayed(id, key)) && !is_waiting(id, key) &&
-           is_loaded(parse_payload(queued).script().definition_version());
-  });
-  if (message == queue.end()) return Progress::idle;
-  const JobResult result = run_message(*message);
+  Inbox& inbox = messages_.at(id);
+  const auto entry = find_runnable_message(id, inbox);
+  if (entry == inbox.messages.end()) {
+    request_more_messages(id, inbox);
+    return Progress::idle;
+  }
+  const proto::Message& message = entry->second;
+  const JobResult result = run_message(message);
   if (result == JobResult::waiting) return Progress::waiting;
   if (result == JobResult::postponed) {
-    retries_.record_failure(id, get_retry_key(*message));
+    retries_.record_failure(id, get_retry_key(message));
     return Progress::advanced;
   }
-  if (result == JobResult::refused) writer_.refuse_message(*message);
-  message_keys_.erase(get_key(*message));
-  queue.erase(message);
-  if (queue.empty()) messages_.erase(id);
+  if (result == JobResult::refused) writer_.refuse_message(message);
+  message_keys_.erase(get_key(message));
+  inbox.messages.erase(entry);
+  if (inbox.messages.empty() && inbox.waiting_messages.empty()) messages_.erase(id);
   return Progress::advanced;
 }
 
 JobResult MessageSource::run_message(const proto::Message& message) {
   if (get_runtime() == nullptr) {
+    jobs_.get_background_jobs().erase_job(ObjectId{message.target()}, get_retry_key(message));
     // Its call may have failed before the scripts were removed, so it waits like a kept one.
     if (message.is_returned()) {
       const script::Call call = script::make_return_call(message, parse_payload(message).script());

@@ -2,7 +2,7 @@
 // consumed.
 #pragma once
 
-#include <deque>
+#include <map>
 
 #include "simulation/scripts/handler_source.h"
 
@@ -26,10 +26,25 @@ class MessageSource final : public HandlerSource {
   [[nodiscard]] Progress run_next_message(ObjectId id);
 
  private:
+  using Messages = std::map<std::uint64_t, proto::Message>;  // By the order of their arrival.
+
+  struct Inbox {
+    Messages messages;
+    // Those whose jobs wait, by RetryKey::name. Each has its key in `messages`.
+    std::map<std::string, Messages::node_type> waiting_messages;
+    bool has_new_delivery = false;  // Since the last request for more.
+  };
+
   void add_message(const proto::Message& message);
+  // Removes all of the target's messages, and returns them in their order.
+  [[nodiscard]] Messages take_messages(ObjectId target);
+  // Returns the end if none can run.
+  [[nodiscard]] Messages::iterator find_runnable_message(ObjectId target, Inbox& inbox);
+  void request_more_messages(ObjectId target, Inbox& inbox);
   [[nodiscard]] JobResult run_message(const proto::Message& message);
 
-  HashMap<ObjectId, std::deque<proto::Message>> messages_;  // By target.
+  std::map<ObjectId, Inbox> messages_;  // By target.
+  std::uint64_t arrival_count_ = 0;
   std::set<MessageKey> message_keys_;
 };
 

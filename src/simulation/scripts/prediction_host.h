@@ -24,8 +24,9 @@ class PredictionHost final : public script::Host {
                                        const script::RunPrefix& /*prefix*/) override {
     return nullptr;
   }
-  const ObjectStore* request_ghosts(const Pose& /*center*/, std::int32_t /*radius*/) override {
-    return nullptr;
+  std::optional<std::vector<Object>> request_ghosts(
+      const script::Search& /*search*/, std::span<const ObjectId> /*parties*/) override {
+    return std::nullopt;
   }
   void request_later_definition() override {}
   WallTime get_wall_time() override { return context_.environment.get_wall_time(); }

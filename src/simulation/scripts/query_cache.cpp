@@ -4,12 +4,14 @@ namespace nimbara::simulation {
 
 void QueryCache::start_run() {
   for (auto& [key, entry] : entries_) entry.is_used = false;
+  arrival_time_ = Instant::min();
 }
 
 const proto::IndexPage* QueryCache::use_page(const Key& key) {
   const auto entry = entries_.find(key);
   if (entry == entries_.end()) return nullptr;
   entry->second.is_used = true;
+  arrival_time_ = std::max(arrival_time_, entry->second.arrival_time);
   return &entry->second.page;
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "core/time.h"
 #include "protocol/index.pb.h"
 
 namespace nimbara::simulation {
@@ -14,17 +15,23 @@ class QueryCache {
 
   void start_run();
   [[nodiscard]] const proto::IndexPage* use_page(const Key& key);
-  void put_page(Key key, proto::IndexPage page) { entries_[std::move(key)] = {std::move(page)}; }
+  void put_page(Key key, proto::IndexPage page, Instant now) {
+    entries_[std::move(key)] = {std::move(page), now};
+  }
+  // Returns the latest time of put_page among the pages that this run has used.
+  [[nodiscard]] Instant get_arrival_time() const { return arrival_time_; }
   // Erases the pages that this run has not used. Returns whether there were any.
   bool erase_unused_pages();
 
  private:
   struct Entry {
     proto::IndexPage page;
+    Instant arrival_time;
     bool is_used = false;
   };
 
   std::map<Key, Entry> entries_;
+  Instant arrival_time_ = Instant::min();
 };
 
 }  // namespace nimbara::simulation

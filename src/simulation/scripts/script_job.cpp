@@ -27,13 +27,19 @@ ScriptJob::ScriptJob(SessionContext& context, PartitionWriter& writer, PartyInde
     : context_(context),
       writer_(writer),
       parties_(parties),
-      is_background_(options.is_background),
+      type_(options.type),
+      has_remote_cause_(options.has_remote_cause),
       handle_answer_(std::move(options.handle_answer)),
       start_time_(context.environment.get_time()),
       pin_{options.root,
            to_microseconds(context.clock.get_world_time(start_time_) - options.priority_advance)} {
   if (writer.get_creation_gate().is_edit_work(pin_.root))
     pin_.duration = first_creation_pin_duration;
+}
+
+ScriptJob::~ScriptJob() {
+  parties_.get_reservations().remove_reader(reader_);
+  parties_.remove_pin(number_, pin_);
 }
 
 bool ScriptJob::request_object(ObjectId id) {
@@ -79,7 +85,16 @@ const proto::IndexPage* ScriptJob::request_page(const proto::IndexQuery& query,
       "the values that the handler reads before this query have changed {} times during it",
       max_conflict_count);
   held_inputs_.hold_read_inputs();
-  request_ = QueryRequest{std::move(key), context_.scripts.get_definition_version()};
+  QueryRequest request{std::move(key), context_.scripts.get_definition_version()};
+  if (query.awaits_creation()) {
+    // If those handlers change what the job has read, a wait for them would outdate every answer.
+    // The objects that still lack theirs are younger than the reservation, and follow this job.
+    request.creation_schema = query.schema().SerializeAsString();
+    request.type_name = query.schema().type_name();
+    request.skips_creation_wait = query.has_schema() && pin_.has_yielded_to_creation &&
+                                  awaited_schemas_.contains(*request.creation_schema);
+  }
+  request_ = std::move(request);
   return nullptr;
 }
 
@@ -90,11 +105,34 @@ void ScriptJob::record_conflict(const script::RunPrefix& prefix) {
   if (prefix.has_new_ids) held_ids_.start_holding();
 }
 
-const ObjectStore* ScriptJob::request_ghosts(const Pose& center, std::int32_t radius) {
-  const GhostRequest request{center, radius};
-  if (are_ghosts_ready(request)) return &context_.ghost_feed.get_ghosts();
-  request_ = request;
-  return nullptr;
+std::optional<std::vector<Object>> ScriptJob::request_ghosts(const script::Search& search,
+                                                             std::span<const ObjectId> parties) {
+  GhostSearch request{search, queries_.get_arrival_time(), start_time_};
+  const auto add_arrival = [&](Instant time) {
+    request.arrival_time = std::max(request.arrival_time, time);
+  };
+  for (const ObjectId party : parties) add_arrival(writer_.get_arrival_time(party));
+  if (has_remote_cause_) add_arrival(start_time_);
+  if (writer_.get_creation_gate().is_edit_work(pin_.root))
+    add_arrival(context_.ghost_feed.get_definition_time());
+  if (request.prepare_feeds(context_, writer_)) return request.collect_objects(context_, writer_);
+  request_ = std::move(request);
+  return std::nullopt;
+}
+
+void ScriptJob::request_migrations(const script::Search& search,
+                                   const std::vector<Object>& objects) {
+  const auto is_unmigrated = [this, search](const Object& found) {
+    const Object* object = writer_.get_store().find(found.id);
+    if (object == nullptr) object = context_.ghost_feed.get_ghosts().find(found.id);
+    return object != nullptr && object->data->state_version() == found.data->state_version() &&
+           search.finds_object(*object);
+  };
+  request_condition(
+      [this, is_unmigrated, objects, version = context_.scripts.get_definition_version()] {
+        return context_.scripts.get_definition_version() > version ||
+               std::ranges::none_of(objects, is_unmigrated);
+      });
 }
 
 std::optional<std::uint64_t> ScriptJob::request_world_field_version() {
@@ -119,27 +157,36 @@ void ScriptJob::request_stopped_loans(std::set<ObjectId> root_ids) {
 
 void ScriptJob::start_run(game::Transaction& transaction) {
   if (submitted_query_ != nullptr && submitted_query_->is_answered()) {
-    queries_.put_page(submitted_key_, submitted_query_->take_page());
+    queries_.put_page(submitted_key_, submitted_query_->take_page(),
+                      context_.environment.get_time());
     submitted_query_.reset();
+    if (submitted_schema_) awaited_schemas_.insert(*submitted_schema_);
   }
+  if (std::exchange(reader_.has_outdated_scope, false)) held_inputs_.discard_values();
   queries_.start_run();
   are_inputs_renewed_ = held_inputs_.start_run(context_.environment.get_time());
   transaction.skip_ids(held_ids_.choose_counter());
 }
 
-bool ScriptJob::await_reservations(std::vector<ObjectId> roots) {
-  const auto is_released = [this, roots = std::move(roots)] {
-    return !parties_.is_reserved(roots, number_, context_.environment.get_time());
+bool ScriptJob::await_reservations(const WriteSet& writes) {
+  const auto is_released = [this](const WriteSet& write_set) {
+    return !parties_.get_reservations().blocks_write(write_set, {number_, type_},
+                                                     context_.environment.get_time());
   };
-  if (is_released()) return false;
-  request_condition(is_released);
+  if (is_released(writes)) return false;
+  request_condition(std::bind_front(is_released, writes));
   return true;
 }
 
 void ScriptJob::start_waiting(std::vector<ObjectId> parties) {
-  if (is_waiting_for_query() && conflict_count_ > max_concurrent_conflict_count)
-    await_reservations(parties);
+  ReservationTable& reservations = parties_.get_reservations();
+  reservations.remove_reader(reader_);
   update_parties(std::move(parties));
+  held_inputs_.finish_run();
+  reader_.scopes = held_inputs_.collect_scopes();
+  if (const auto* query = std::get_if<QueryRequest>(&request_);
+      query != nullptr && !query->type_name.empty())
+    reader_.type_names.insert(query->type_name);
   request_time_ = context_.environment.get_time();
   poll_time_ = request_time_ + poll_interval;
   if (writer_.get_creation_gate().is_edit_work(pin_.root)) {
@@ -147,10 +194,41 @@ void ScriptJob::start_waiting(std::vector<ObjectId> parties) {
         PartyPin::first_duration, (request_time_ - start_time_) / creation_age_per_pin_duration);
   }
   pin_.record_progress(request_time_);
-  if (conflict_count_ > 0) parties_.reserve_parties(number_, pin_, pin_.expiry_time);
+  if (conflict_count_ > 0 && !await_player_writes(request_time_)) {
+    await_older_readers(request_time_);
+    reader_.reservation_end_time = pin_.expiry_time;
+  }
+  reservations.add_reader(reader_, request_time_);
   request_number_ = ++context_.target_request_count;
-  held_inputs_.finish_run();
   submit_query();
+}
+
+void ScriptJob::await_older_readers(Instant now) {
+  ReservationTable& reservations = parties_.get_reservations();
+  if (!is_waiting_for_query() || conflict_count_ <= max_concurrent_conflict_count ||
+      !reservations.has_older_reservation(reader_, now)) {
+    return;
+  }
+  request_condition([this, &reservations] {
+    return !reservations.has_older_reservation(reader_, context_.environment.get_time());
+  });
+}
+
+// A job that has a reservation continues, because those writes may wait for it.
+bool ScriptJob::await_player_writes(Instant now) {
+  if (!is_background() || !is_waiting_for_query() || now < reader_.reservation_end_time ||
+      std::exchange(has_awaited_player_writes_, false)) {
+    return false;
+  }
+  const ReservationTable& reservations = parties_.get_reservations();
+  std::vector<ReservationTable::Key> keys = reservations.collect_waiting_writes(reader_, now);
+  if (keys.empty()) return false;
+  request_condition([this, &reservations, keys = std::move(keys)] {
+    return std::ranges::none_of(keys, [&](const ReservationTable::Key& key) {
+      return reservations.is_write_waiting(key, context_.environment.get_time());
+    });
+  });
+  return has_awaited_player_writes_ = true;
 }
 
 // A run that repeats a query ends early, but will probably read the same objects afterwards.
@@ -166,14 +244,18 @@ void ScriptJob::update_parties(std::vector<ObjectId> parties) {
 
 void ScriptJob::submit_query() {
   const auto* request = std::get_if<QueryRequest>(&request_);
+  pin_.awaits_creations =
+      request != nullptr && request->creation_schema && !request->skips_creation_wait;
   if (request != nullptr && submitted_query_ != nullptr && request->key == submitted_key_) return;
   submitted_query_.reset();
   if (request == nullptr) return;
   submitted_key_ = request->key;
   proto::IndexQuery query;
   query.ParseFromString(request->key.second);
+  query.set_skips_creation_wait(request->skips_creation_wait);
+  submitted_schema_ = conflict_count_ > 0 ? request->creation_schema : std::nullopt;
   submitted_query_ = std::make_unique<QueryScheduler::Request>(
-      context_.queries, query, QueryScheduler::Rank{is_background_, number_},
+      context_.queries, query, QueryScheduler::Rank{is_background(), number_},
       QueryScheduler::Callbacks{[this] { writer_.flush_transactions(); }, handle_answer_});
 }
 
@@ -207,40 +289,6 @@ bool ScriptJob::handle_target_reply(const proto::TargetReply& reply) {
   return true;
 }
 
-bool ScriptJob::are_ghosts_ready(const GhostRequest& request) {
-  const auto& [center, radius] = request;
-  const Vector3 extent{radius, radius, 0};
-  const Cell first = get_cell({center.instance, center.position - extent}, fine_cell_shift);
-  const Cell last = get_cell({center.instance, center.position + extent}, fine_cell_shift);
-  const Instant now = context_.environment.get_time();
-  const bool includes_new_placements = writer_.get_creation_gate().is_edit_work(pin_.root);
-  bool is_ready = true;
-  for (Cell cell = first; cell.y <= last.y; ++cell.y) {
-    for (cell.x = first.x; cell.x <= last.x; ++cell.x) {
-      if (!context_.ghost_feed.request_ghosts(cell, now, includes_new_placements)) is_ready = false;
-    }
-  }
-  return is_ready && are_departures_reported(request);
-}
-
-bool ScriptJob::are_departures_reported(const GhostRequest& request) {
-  const Instant now = context_.environment.get_time();
-  const auto is_near = [&](const Pose& pose) {
-    return pose.instance == request.center.instance &&
-           get_distance(pose.position, request.center.position) <= request.radius + 1.0;
-  };
-  DepartureList& departures = writer_.get_departures();
-  departures.handle_saved(context_.outbox.get_saved_sequence(), now);
-  return std::ranges::all_of(departures.get_entries(), [&](const DepartureList::Entry& entry) {
-    const Object* ghost = context_.ghost_feed.get_ghosts().find(entry.id);
-    if (entry.job_count >= number_ ||
-        !(is_near(entry.pose) || (ghost != nullptr && is_near(ghost->pose)))) {
-      return true;
-    }
-    return entry.save_time && context_.ghost_feed.confirm_own_feed(*entry.save_time, now);
-  });
-}
-
 bool ScriptJob::is_waiting_for_condition() const {
   const auto* condition = std::get_if<Condition>(&request_);
   return condition != nullptr && !(*condition)();
@@ -259,7 +307,8 @@ bool ScriptJob::is_answered() {
     return submitted_query_ == nullptr || submitted_query_->is_answered() ||
            context_.scripts.get_definition_version() > request->definition_version;
   }
-  if (const auto* request = std::get_if<GhostRequest>(&request_)) return are_ghosts_ready(*request);
+  if (const auto* request = std::get_if<GhostSearch>(&request_))
+    return request->prepare_feeds(context_, writer_);
   const ObjectId target = std::get<ObjectId>(request_);
   return reply_statuses_.contains(target) ||
          (writer_.is_available(target) &&

@@ -7,6 +7,7 @@
 #include <set>
 #include <variant>
 
+#include "simulation/scripts/ghost_search.h"
 #include "simulation/scripts/held_inputs.h"
 #include "simulation/scripts/party_index.h"
 #include "simulation/scripts/query_cache.h"
@@ -18,12 +19,13 @@ class ScriptJob final : public script::Host {
   struct Options {
     ObjectId root{};
     Duration priority_advance{};  // Its requests for objects count as older by this much.
-    bool is_background = false;
+    ReservationTable::WriterType type = ReservationTable::WriterType::player;
+    bool has_remote_cause = false;        // The run reads a message.
     std::function<void()> handle_answer;  // For a query or a key lookup.
   };
 
   ScriptJob(SessionContext& context, PartitionWriter& writer, PartyIndex& parties, Options options);
-  ~ScriptJob() override { parties_.remove_pin(number_, pin_); }
+  ~ScriptJob() override;
   ScriptJob(const ScriptJob&) = delete;
   ScriptJob& operator=(const ScriptJob&) = delete;
 
@@ -35,7 +37,10 @@ class ScriptJob final : public script::Host {
                                             const script::RunPrefix& prefix) override;
   const proto::IndexPage* request_page(const proto::IndexQuery& query,
                                        const script::RunPrefix& prefix) override;
-  const ObjectStore* request_ghosts(const Pose& center, std::int32_t radius) override;
+  std::optional<std::vector<Object>> request_ghosts(const script::Search& search,
+                                                    std::span<const ObjectId> parties) override;
+  void request_migrations(const script::Search& search,
+                          const std::vector<Object>& objects) override;
   std::optional<std::uint64_t> request_world_field_version() override;
   void request_later_definition() override {
     request_ = DefinitionRequest{context_.scripts.get_definition_version()};
@@ -43,9 +48,9 @@ class ScriptJob final : public script::Host {
   [[nodiscard]] bool has_commit_failed() const override { return has_commit_failed_; }
   WallTime get_wall_time() override { return context_.environment.get_wall_time(); }
   std::uint64_t get_random_seed() override;
-  script::HeldValue hold_input(std::uint64_t key,
-                               const std::function<script::HeldValue()>& read) override {
-    return held_inputs_.read_input(key, read);
+  script::HeldValue hold_input(std::uint64_t key, const std::function<script::HeldValue()>& read,
+                               const std::optional<script::ReadScope>& scope) override {
+    return held_inputs_.read_input(key, read, scope);
   }
   [[nodiscard]] std::uint64_t get_pose_version(ObjectId root) const override {
     return writer_.get_pose_version(root);
@@ -58,14 +63,18 @@ class ScriptJob final : public script::Host {
   using Condition = std::function<bool()>;
   // The next run waits until `condition` holds.
   void request_condition(Condition condition) { request_ = std::move(condition); }
-  // If an older job has reserved one of `roots`, the next run waits for that, and it returns true.
-  bool await_reservations(std::vector<ObjectId> roots);
+  // If an older job has reserved a part of `writes`, the next run waits for that, and it returns
+  // true.
+  bool await_reservations(const WriteSet& writes);
   [[nodiscard]] bool is_waiting_for_condition() const;
   // Returns 0 unless it waits for an object.
   [[nodiscard]] ObjectId get_awaited_object() const;
   // Such a job needs no poll.
   [[nodiscard]] bool is_waiting_for_query() const {
     return std::holds_alternative<QueryRequest>(request_);
+  }
+  [[nodiscard]] bool is_waiting_for_search() const {
+    return std::holds_alternative<GhostSearch>(request_);
   }
   // The next run then fails, and records that like any failure.
   void record_failed_commit() { has_commit_failed_ = true; }
@@ -86,15 +95,10 @@ class ScriptJob final : public script::Host {
 
   // An older job has a lower number.
   [[nodiscard]] std::uint64_t get_number() const { return number_; }
-  [[nodiscard]] bool is_background() const { return is_background_; }
+  [[nodiscard]] bool is_background() const { return type_ != ReservationTable::WriterType::player; }
   [[nodiscard]] const PartyPin& get_pin() const { return pin_; }
 
  private:
-  struct GhostRequest {
-    Pose center;
-    std::int32_t radius = 0;
-  };
-
   struct DefinitionRequest {
     std::uint64_t outdated_version = 0;
   };
@@ -103,19 +107,25 @@ class ScriptJob final : public script::Host {
   struct QueryRequest {
     QueryCache::Key key;
     std::uint64_t definition_version = 0;
+    // The encoded IndexSchema, if the query is of a type with an on_create.
+    std::optional<std::string> creation_schema;
+    std::string type_name;  // With creation_schema.
+    bool skips_creation_wait = false;
   };
 
   void record_conflict(const script::RunPrefix& prefix);
   void update_parties(std::vector<ObjectId> parties);
   void submit_query();
-  [[nodiscard]] bool are_ghosts_ready(const GhostRequest& request);
-  [[nodiscard]] bool are_departures_reported(const GhostRequest& request);
+  // Both may replace the request for a query by a condition. The second then returns true.
+  void await_older_readers(Instant now);
+  bool await_player_writes(Instant now);
 
   SessionContext& context_;
   PartitionWriter& writer_;
   PartyIndex& parties_;
   std::uint64_t number_ = ++context_.job_count;
-  bool is_background_;
+  ReservationTable::WriterType type_;
+  bool has_remote_cause_;
   std::function<void()> handle_answer_;
   Instant start_time_;
   PartyPin pin_;
@@ -131,10 +141,15 @@ class ScriptJob final : public script::Host {
   bool are_inputs_renewed_ = false;  // For the current run.
   bool has_discarded_answers_ = false;
   int conflict_count_ = 0;  // The answers that other transactions have outdated.
+  ReservationTable::Reader reader_{number_, &pin_};
+  bool has_awaited_player_writes_ = false;  // Since its last reservation.
+  // The indexes of which a query has awaited on_create handlers while the job had a reservation.
+  std::set<std::string> awaited_schemas_;
+  std::optional<std::string> submitted_schema_;  // It joins awaited_schemas_ with the answer.
   QueryCache::Key submitted_key_;
   std::unique_ptr<QueryScheduler::Request> submitted_query_;
 
-  std::variant<ObjectId, QueryRequest, GhostRequest, DefinitionRequest, Condition> request_;
+  std::variant<ObjectId, QueryRequest, GhostSearch, DefinitionRequest, Condition> request_;
   std::uint64_t request_number_ = 0;  // As in TargetRequest.
   Instant request_time_;              // The time of the next repetition.
   Instant poll_time_;

@@ -64,7 +64,7 @@ void CreationGate::record_wait(ObjectId id, const proto::CreationWait& wait) {
 }
 
 void CreationGate::record_order(const ObjectStore& store, const proto::HandoffOrder& order) {
-  if (!order.has_creation_wait()) return;
+  if (!order.has_creation_wait() || order.recalled_root() != 0) return;
   for (const ObjectId id : collect_required_roots(store, order))
     record_wait(id, order.creation_wait());
 }
@@ -78,7 +78,7 @@ bool CreationGate::has_edit_work() const {
   return std::ranges::any_of(entries_, [](const auto& entry) { return entry.second.is_edit_work; });
 }
 
-bool CreationGate::blocks_target_request(ObjectId id) const {
+bool CreationGate::is_created_locally(ObjectId id) const {
   const auto entry = entries_.find(id);
   return entry != entries_.end() && entry->second.is_created_locally;
 }

@@ -38,7 +38,8 @@ class CreationGate {
   [[nodiscard]] bool has_edit_work() const;
   // Returns whether a TargetRequest for `id` must wait. The leader answers STATUS_MISSING for a
   // root whose creation it has not received.
-  [[nodiscard]] bool blocks_target_request(ObjectId id) const;
+  [[nodiscard]] bool blocks_target_request(ObjectId id) const { return is_created_locally(id); }
+  [[nodiscard]] bool is_created_locally(ObjectId id) const;
   // Returns whether an action or a handler of `requester` must wait for the on_create of `id`, an
   // owned or borrowed root.
   [[nodiscard]] bool blocks_access(ObjectId id, ObjectId requester) const;

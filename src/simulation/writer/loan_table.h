@@ -20,6 +20,7 @@ class LoanTable {
     bool is_stopped = false;   // The group stands still, so the lent poses are current.
     bool is_recalled = false;  // By a request of any age.
     Instant arrival_time;
+    std::uint32_t reposition_count = 0;  // The teleports of its roots in this partition.
   };
 
   // Inserts the loan, or replaces its message.
@@ -32,6 +33,7 @@ class LoanTable {
   [[nodiscard]] bool has_stale_pose(ObjectId root) const;
   [[nodiscard]] std::vector<MessageId> collect_loans(ObjectId borrower) const;
   [[nodiscard]] std::map<MessageId, Entry>& get_entries() { return entries_; }
+  [[nodiscard]] const std::map<MessageId, Entry>& get_entries() const { return entries_; }
 
  private:
   std::map<MessageId, Entry> entries_;

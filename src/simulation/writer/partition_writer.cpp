@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/container_hash/hash.hpp>
+
 #include "core/planted_bugs.h"
 #include "game/actions/loans.h"
 #include "game/actions/messages.h"
@@ -9,6 +11,7 @@
 #include "game/transaction/objects.h"
 #include "game/transaction/recent_transfers.h"
 #include "game/transaction/record_creation.h"
+#include "game/transaction/world_fields.h"
 #include "objects/group_extent.h"
 
 namespace nimbara::simulation {
@@ -21,11 +24,22 @@ constexpr int flush_phase_count = 5;
 
 }  // namespace
 
+bool has_visible_change(const Object* before, const Object* after) {
+  const bool was_visible = before != nullptr && before->layers != 0;
+  const bool is_visible = after != nullptr && after->layers != 0;
+  if (!was_visible || !is_visible) return was_visible != is_visible;
+  return before->pose.position != after->pose.position ||
+         before->pose.instance != after->pose.instance ||
+         before->pose.heading != after->pose.heading ||
+         before->data->public_state() != after->data->public_state();
+}
+
 void PartitionWriter::adopt_object(Object object) {
   highest_tick_ = std::max(highest_tick_, object.tick);
   const Object& adopted = store_.put(std::move(object));
   key_claims_.track_object(adopted);
   pose_history_.adopt_root(adopted);
+  if (adopted.is_root()) record_arrival(adopted.id);
   if (adopted.has_pose) obstacles_.refresh_root(adopted.id);
   // Only a loan defers a link, but a restore may have merged the shards since.
   const bool has_had_districts =
@@ -46,17 +60,26 @@ bool PartitionWriter::is_available(ObjectId id) const {
 }
 
 std::uint64_t PartitionWriter::get_pose_version(ObjectId root) const {
-  if (const MessageId loan = loans_.find_loan(root); loan != MessageId{}) return to_number(loan);
+  if (const MessageId loan = loans_.find_loan(root); loan != MessageId{})
+    return boost::hash_value(
+        std::pair(to_number(loan), loans_.get_entries().at(loan).reposition_count));
   const auto count = reposition_counts_.find(root);
   const Object* object = store_.find(root);
   return (object == nullptr ? 0 : to_number(object->epoch) << 32U) +
          (count == reposition_counts_.end() ? 0 : count->second);
 }
 
+Instant PartitionWriter::get_arrival_time(ObjectId root) {
+  if (const MessageId loan = loans_.find_loan(root); loan != MessageId{})
+    return loans_.get_entries().at(loan).arrival_time;
+  const auto entry = arrival_times_.find(root);
+  return entry == arrival_times_.end() ? Instant::min() : entry->second;
+}
+
 void PartitionWriter::record_departure(const Object& root) {
-  if (root.layers == 0 || !reposition_counts_.contains(root.id)) return;
+  if (!reposition_counts_.contains(root.id)) return;
   departures_.add_entry(
-      {root.id, root.pose, context_.job_count,
+      {root, /*is_deleted=*/false, context_.environment.get_time(),
        has_unsent_changes() ? std::nullopt : std::optional(context_.outbox.get_last_sequence())});
 }
 
@@ -92,13 +115,23 @@ bool PartitionWriter::run_with_loans(std::span<const ObjectId> parties,
 
 std::set<ObjectId> PartitionWriter::collect_roots_to_stop(const game::Transaction& transaction) {
   std::set<ObjectId> root_ids;
+  const bool can_count = can_count_teleports(transaction);
   for (const std::uint64_t id : open_loan_ids_) {
     const LoanTable::Entry& entry = loans_.get_entries().at(MessageId{id});
-    if (!entry.is_stopped && game::depends_on_lent_poses(transaction, entry.message->loan())) {
+    if (!entry.is_stopped &&
+        game::depends_on_lent_poses(transaction, entry.message->loan(), can_count)) {
       root_ids.insert(entry.usable_root_ids.begin(), entry.usable_root_ids.end());
     }
   }
   return root_ids;
+}
+
+bool PartitionWriter::can_count_teleports(const game::Transaction& transaction) const {
+  std::vector<const proto::Loan*> open_loans;
+  open_loans.reserve(open_loan_ids_.size());
+  for (const std::uint64_t id : open_loan_ids_)
+    open_loans.push_back(&loans_.get_entries().at(MessageId{id}).message->loan());
+  return game::can_count_teleports(transaction, open_loans);
 }
 
 void PartitionWriter::receive_message(const proto::Message& message) {
@@ -234,7 +267,10 @@ game::Transaction PartitionWriter::begin_transaction(ObjectId actor, const char*
 void PartitionWriter::add_derived_changes(game::Transaction& transaction) {
   if (const script::Runtime* runtime = context_.scripts.get_runtime())
     runtime->queue_incapacitations(transaction);
+  // Otherwise the loans with such teleports are stopped ones.
+  const bool can_count = can_count_teleports(transaction);
   for (const std::uint64_t id : open_loan_ids_) {
+    if (!can_count) break;
     game::count_teleports_to_lent_locations(transaction,
                                             loans_.get_entries().at(MessageId{id}).message->loan());
   }
@@ -253,7 +289,11 @@ void PartitionWriter::commit_transaction(game::Transaction& transaction) {
   highest_tick_ = std::max(highest_tick_, editor.get_highest_tick());
   std::vector<ObjectId> distant_ids;
   for (const TouchedObject& touched : editor.get_touched_objects()) {
-    if (loan_editor_ && find_open_loan(touched.id) != MessageId{}) continue;
+    if (const MessageId loan = loan_editor_ ? find_open_loan(touched.id) : MessageId{};
+        loan != MessageId{}) {
+      if (transaction.has_teleported(touched.id)) ++loans_.get_entries().at(loan).reposition_count;
+      continue;
+    }
     note_changed_root(touched);
     if (const Object* object = store_.find(touched.id)) key_claims_.track_object(*object);
     if (needs_seal(touched)) distant_ids.push_back(touched.id);
@@ -265,6 +305,8 @@ void PartitionWriter::commit_transaction(game::Transaction& transaction) {
   for (const TouchedMessage& touched : editor.get_touched_messages()) {
     store_.erase_message(touched.id);
   }
+  game::order_world_fields(transaction, (std::uint64_t{context_.definition.shard()} << 32U) +
+                                            to_number(context_.session));
   transaction_byte_count_ += transaction.get_record().ByteSizeLong();
   // The session's other partitions read them at once, so their later records must follow this one.
   const bool has_world_fields = !transaction.get_record().world_fields().empty();
@@ -356,13 +398,14 @@ void PartitionWriter::note_changed_root(const TouchedObject& touched) {
                             after != nullptr && (after->pose.position != object->pose.position ||
                                                  after->pose.instance != object->pose.instance),
                             !touched.before});
-  if (after != nullptr && changed_roots_.back().is_repositioned) {
-    pose_history_.restart_root(*after);
+  const bool is_repositioned = changed_roots_.back().is_repositioned;
+  if (is_repositioned) pose_history_.restart_root(*after);
+  if (is_repositioned || (after != nullptr && after->pose.heading != object->pose.heading))
     ++reposition_counts_[touched.id];
-  }
-  if (object->layers != 0 && !touched.before) reposition_counts_.emplace(touched.id, 0);
-  if (object->layers != 0 && after == nullptr)
-    departures_.add_entry({touched.id, object->pose, context_.job_count});
+  if (has_visible_change(touched.before ? &*touched.before : nullptr, after))
+    reposition_counts_.emplace(touched.id, 0);
+  if (after == nullptr && reposition_counts_.contains(touched.id))
+    departures_.add_entry({*object, /*is_deleted=*/true, context_.environment.get_time()});
   if (unsent_roots_.insert(touched.id).second && touched.before) {
     proto::Fence& fence = *batch_.add_fences();
     fence.set_object(to_number(touched.id));

@@ -15,6 +15,9 @@
 
 namespace nimbara::simulation {
 
+// Returns whether a search could tell the two states of an object apart. Either may be absent.
+[[nodiscard]] bool has_visible_change(const Object* before, const Object* after);
+
 // Objects keep the tick of their grant: the writer tracks only the highest tick of the partition.
 class PartitionWriter {
  public:
@@ -88,7 +91,15 @@ class PartitionWriter {
   [[nodiscard]] DepartureList& get_departures() { return departures_; }
   // Call it after the handoff or the seal of a root, while the store still has it.
   void record_departure(const Object& root);
-  void release_root(ObjectId id) { reposition_counts_.erase(id); }
+  // Returns when the root, or its loan, has come to the partition; the minimum if it was created
+  // here.
+  [[nodiscard]] Instant get_arrival_time(ObjectId root);
+  // For a root that has come back from its borrower.
+  void record_arrival(ObjectId root) { arrival_times_[root] = context_.environment.get_time(); }
+  void release_root(ObjectId id) {
+    reposition_counts_.erase(id);
+    arrival_times_.erase(id);
+  }
   // Returns the items that transactions have moved since the last call, and that had outdated
   // fields.
   [[nodiscard]] std::vector<ObjectId> take_outdated_items() {
@@ -127,6 +138,7 @@ class PartitionWriter {
   [[nodiscard]] Writer make_writer() const;
   [[nodiscard]] game::Transaction begin_transaction(ObjectId actor, const char* name);
   [[nodiscard]] proto::SessionRecord take_record(proto::BatchType type, Slot slot, Tick tick);
+  [[nodiscard]] bool can_count_teleports(const game::Transaction& transaction) const;
   void add_derived_changes(game::Transaction& transaction);
   void commit_transaction(game::Transaction& transaction);
   // Returns 0 unless `root` is a copy of the running transaction.
@@ -153,7 +165,9 @@ class PartitionWriter {
   std::uint32_t clock_rate_permille_ = 1000;
   std::vector<ChangedRoot> changed_roots_;
   std::vector<ObjectId> outdated_items_;
-  HashMap<ObjectId, std::uint32_t> reposition_counts_;  // A creation counts as 0.
+  // It has each root of which a transaction has changed what a search shows.
+  HashMap<ObjectId, std::uint32_t> reposition_counts_;
+  HashMap<ObjectId, Instant> arrival_times_;
   DepartureList departures_;
 
   LoanTable loans_;

@@ -23,6 +23,14 @@ struct PartyPin {
   // From the latest progress, so that a party in an unreachable shard does not block the others.
   Duration duration = first_duration;
   Duration max_duration = 32s;
+  // While its query waits for on_create handlers, they may take and change its parties.
+  bool awaits_creations = false;
+  mutable bool has_yielded_to_creation = false;
+
+  [[nodiscard]] bool yield_to_creation() const {
+    has_yielded_to_creation |= awaits_creations;
+    return awaits_creations;
+  }
 
   // Progress after the expiry doubles the duration, so it gathers its parties on slow links too.
   void record_progress(Instant now) {
@@ -49,6 +57,7 @@ struct PartyPin {
         (ObjectId{order->actor()} == root ||
          std::pair{order->priority(), ObjectId{order->actor()}} < std::pair{priority, root});
     if (now >= expiry_time || must_yield || !has_party(members)) return false;
+    if (order != nullptr && order->has_creation_wait() && yield_to_creation()) return false;
     const Object* object = writer.get_store().find(root);
     return object != nullptr && !writer.is_locked(*object);
   }

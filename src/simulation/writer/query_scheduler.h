@@ -1,5 +1,6 @@
 // Sends the queries and key lookups of a session's handlers, and limits those in flight. Each index
-// has its own limits, so one that is unready delays no other.
+// has its own limits, so one that is unready delays no other. A lookup whose owner's shard is
+// silent stops counting, and the other lookups of that key wait for it.
 #pragma once
 
 #include <functional>
@@ -45,11 +46,12 @@ class QueryScheduler {
     friend class QueryScheduler;
 
     QueryScheduler& scheduler_;
-    Source& source_;
+    Source* source_;  // That of its queue.
     proto::IndexQuery query_;
     Rank rank_;
     Callbacks callbacks_;
     std::uint64_t number_ = 0;  // 0 while it is queued.
+    bool was_oversized_ = false;
     std::optional<proto::IndexPage> page_;
   };
 
@@ -62,11 +64,11 @@ class QueryScheduler {
   [[nodiscard]] Instant poll(Instant now);
 
  private:
-  // An index, the online players or the key directory.
+  // An index, the online players, the key directory or a stalled key.
   struct Source {
     std::map<Rank, Request*> queue;
     std::size_t slot_count = 0;
-    std::size_t byte_count = 0;  // The expected size of the replies of those slots.
+    std::size_t byte_count = 0;                   // The maximum size of the replies of those slots.
     std::optional<std::size_t> entry_byte_count;  // A decaying maximum of the recent pages' means.
   };
 
@@ -74,20 +76,24 @@ class QueryScheduler {
     Source* source = nullptr;
     Request* request = nullptr;  // Null if its owner has ended before the reply.
     std::size_t byte_count = 0;
+    std::string stalled_key;  // If `source` is in stalled_keys_.
     Duration retry_interval{};
     // After a reply: when to repeat an unready request, or to stop counting an unused page.
     std::optional<Instant> deadline;
   };
 
   [[nodiscard]] Source& get_source(const proto::IndexQuery& query);
+  static void queue_request(Request& request, Source& source);
   void send_queued_requests(Source& source);
+  void stall_lookup(Slot& slot, ObjectId owner);
   void send_request(const Request& request);
   void set_deadline(std::uint64_t number, std::optional<Instant> deadline);
   void release_slot(std::uint64_t number);
 
   Outbox& outbox_;
   std::map<std::string, Source> sources_;
-  std::map<std::uint64_t, Slot> slots_;  // By request number.
+  std::map<std::string, Source> stalled_keys_;  // Their queues wait until their slots have ended.
+  std::map<std::uint64_t, Slot> slots_;         // By request number.
   std::set<std::pair<Instant, std::uint64_t>> deadlines_;
   std::uint64_t last_request_number_ = 0;
 };

@@ -22,8 +22,12 @@ class RuntimeFixture : public game::RulesFixture, public Host {
                                             const RunPrefix& /*prefix*/) override {
     return key == "pending" ? std::nullopt : std::optional{key == "shop" ? game::shop : ObjectId{}};
   }
-  const ObjectStore* request_ghosts(const Pose& /*center*/, std::int32_t /*radius*/) override {
-    return &ghosts_;
+  std::optional<std::vector<Object>> request_ghosts(
+      const Search& search, std::span<const ObjectId> /*parties*/) override {
+    std::vector<Object> objects;
+    std::ranges::copy_if(ghosts_.get_elements(), std::back_inserter(objects),
+                         std::bind_front(&Search::finds_object, search));
+    return objects;
   }
   const proto::IndexPage* request_page(const proto::IndexQuery& /*query*/,
                                        const RunPrefix& /*prefix*/) override {

@@ -20,6 +20,8 @@ class WaitingHandlerTest : public ScriptFixture {
       nimbara.define_action('list', function() nimbara.list_online_players{channel = 'player'} end)
       nimbara.define_action('look_up', function(actor) nimbara.set_timer(actor, 'look_up', 0) end)
       nimbara.on_timer('look_up', function() nimbara.find_by_key('bank') end)
+      nimbara.define_action('fetch', function(actor) nimbara.set_timer(actor, 'fetch', 0) end)
+      nimbara.on_timer('fetch', function() return nimbara.get_object(1 << 41).is_accessible end)
       nimbara.on_timer('refresh', function(sign)
         local _ = )" + expression +
                       R"(
@@ -89,6 +91,17 @@ TEST_F(WaitingHandlerTest, RequestsForObjectsHaveABoundedRate) {
   get_leader().withholds_target_replies = false;
   cluster_.run_for(1s);
   EXPECT_EQ(collect_event_names().size(), timer_count);
+}
+
+TEST_F(WaitingHandlerTest, NewFetchPassesABacklogOfUnansweredOnes) {
+  start_timers("nimbara.get_object(1 << 40).is_accessible");
+  get_leader().withholds_target_replies = true;
+  cluster_.run_for(2s);
+  ASSERT_EQ(run_action(alice_, make_script_action("fetch")), proto::RESULT_OK);
+  cluster_.run_for(1200ms);
+  EXPECT_TRUE(std::ranges::any_of(get_leader().withheld_target_replies, [&](const auto& message) {
+    return ObjectId{message.target_reply().actor()} == alice_;
+  }));
 }
 
 TEST_F(WaitingHandlerTest, WallTimerFiresOnceIfTheClockIsSetBackWithinAStep) {

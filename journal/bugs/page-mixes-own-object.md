@@ -1,0 +1,8 @@
+# A page had half of a transaction
+
+- **Found by** an independent model tester of goods and scripts.
+- **Symptom.** A timer added two balances whose sum was always 1,000, and got 840.
+- **Cause.** The present state of every touched object replaced its saved entry, and firing a timer touches its object.
+- **Fix.** Only an entry whose values the handler has changed is replaced, and its former values then count as read.
+- **Tests.** `fixed/handlers/page_mixes_own_object`.
+- **Cost.** A handler that changes a listed object before its query repeats the query if that object changes.
