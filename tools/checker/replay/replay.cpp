@@ -21,7 +21,10 @@ void Replay::apply_entry(ShardId shard, const proto::DumpEntry& entry,
       state_.index > state_.shard->final_read->applied_index()) {
     checkpoints_.check_final_read(*std::exchange(state_.shard->final_read, nullptr));
   }
-  if (entry.has_checkpoint()) return checkpoints_.check_checkpoint(entry.checkpoint());
+  if (entry.has_checkpoint()) {
+    world_fields_.check_checkpoint(entry.checkpoint());
+    return checkpoints_.check_checkpoint(entry.checkpoint());
+  }
   // A feed may name an entry of Raft itself, but the entries of an election replace lost ones.
   if (!entry.has_record()) {
     if (!state_.shard->is_fenced && entry.term() == state_.shard->last_record_term)
@@ -42,6 +45,7 @@ void Replay::apply_entry(ShardId shard, const proto::DumpEntry& entry,
   recoveries_.check_fenced_record(entry.record());
   recoveries_.apply_observations(entry);
   if (entry.verdict() == proto::VERDICT_ACCEPTED) {
+    world_fields_.apply_record(entry.record());
     apply_record(entry);
   } else {
     sessions_.apply_rejection(entry);

@@ -21,6 +21,7 @@
 #include "tools/checker/replay/tombstone_tracker.h"
 #include "tools/checker/replay/transaction_applier.h"
 #include "tools/checker/replay/version_recorder.h"
+#include "tools/checker/replay/world_field_checker.h"
 #include "tools/checker/replay/world_loader.h"
 
 namespace nimbara::bench {
@@ -71,6 +72,7 @@ class Replay {
   WorldLoader world_{state_, versions_, editor_, grants_, districts_};
   ActionChecker actions_{state_, obstacles_};
   TransactionApplier transactions_{state_, editor_, loans_, messages_, keys_, actions_};
+  WorldFieldChecker world_fields_{state_};
   EventRecorder events_{state_};
   MovementChecker movement_{state_, margins_, versions_, fences_, obstacles_, tasks_};
   CheckpointChecker checkpoints_{state_, tasks_};
