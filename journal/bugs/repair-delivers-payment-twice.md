@@ -10,4 +10,4 @@ received a payment and travelled on, its shard lost both records, and `restore -
 **Test.** `tests/system/reproductions/fixed/backup/repair_delivers_payment_twice.js`.
 
 **Cost.** If the target left before it got the message, and the message was not passed on, its goods are lost, as they
-were with 0.5.0. The source's log has the order of the two, which the repair does not use yet.
+were with 0.5.0. They are delivered if the source had imported that departure before it sent the message.

@@ -168,6 +168,7 @@ bool FeedSubscription::accept_update(const proto::FeedUpdate& update) {
     return false;
   }
   index_ = LogIndex{update.index()};
+  record_index_ = LogIndex{update.index() - update.trailing_entry_count()};
   world_time_us_ =
       update.has_world_time_us() ? std::optional(update.world_time_us()) : std::nullopt;
   answered_request_ = update.request();

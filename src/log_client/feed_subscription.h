@@ -71,6 +71,8 @@ class FeedSubscription {
   [[nodiscard]] LogIndex get_index() const { return index_; }
   // Returns the world time of the latest record at get_index, or 0 if it is unknown.
   [[nodiscard]] std::int64_t get_world_time_us() const { return world_time_us_.value_or(0); }
+  // Returns the index of the latest record up to get_index, which may be that of an entry of Raft.
+  [[nodiscard]] LogIndex get_record_index() const { return record_index_; }
   // Returns the term of the leader at the latest resubscribe.
   [[nodiscard]] Term get_term() const { return term_; }
   // Returns whether the shard had imported the group that `source` sealed with `sequence`, at
@@ -107,6 +109,7 @@ class FeedSubscription {
   std::uint64_t answered_request_ = 0;
   std::deque<Removal> unanswered_removals_;
   LogIndex index_;
+  LogIndex record_index_{};
   Term term_;
   bool has_record_loss_ = false;
   std::optional<std::int64_t> world_time_us_;  // At `index_`. Absent if a snapshot is needed.

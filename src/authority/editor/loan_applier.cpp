@@ -4,6 +4,7 @@
 
 #include "objects/rejection.h"
 #include "protocol/codec/conversions.h"
+#include "protocol/codec/rules.h"
 
 namespace nimbara {
 namespace {
@@ -51,6 +52,8 @@ void lend_group(FencedStore& store, const proto::Operation::Lend& lend) {
   message->set_id(lend.id());
   message->set_sender(lend.root());
   message->set_target(lend.borrower());
+  if (Rules{store.get_writer().rules_version}.saves_sender_epochs)
+    message->set_sender_epoch(to_number(root.epoch));
   proto::Loan& loan = *message->mutable_loan();
   loan.set_lender_shard(to_number(store.get_writer().shard));
   loan.set_next_shard(lend.borrower_shard());

@@ -61,6 +61,8 @@ void send_message(FencedStore& store, const proto::Operation::SendMessage& send)
   message->set_target(send.target());
   message->set_amount(send.amount());
   message->set_payload(send.payload());
+  if (Rules{store.get_writer().rules_version}.saves_sender_epochs)
+    message->set_sender_epoch(to_number(objects.get(sender).epoch));
   for (const std::uint64_t item : send.items()) {
     const ObjectId id{item};
     const Object& object = store.touch_object(id);

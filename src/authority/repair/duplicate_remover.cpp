@@ -4,22 +4,22 @@
 
 #include <algorithm>
 #include <deque>
-#include <functional>
+#include <ranges>
 
 #include "authority/apply/message_router.h"
+#include "authority/repair/loan_merge.h"
 #include "core/planted_bugs.h"
 
 namespace nimbara {
 namespace {
 
-using ObjectList = google::protobuf::RepeatedPtrField<proto::Object>;
-
 // A shard's store, a group in transit, or a message. Each has an id at most once.
 struct Container {
   std::uint32_t shard = 0;
   ObjectList objects;
-  std::optional<proto::Message> message;                                // Without its items.
-  bool is_discarded = false;                                            // Only a message.
+  std::optional<proto::Message> message;  // Without its items.
+  bool is_discarded = false;              // Only a message.
+  bool is_merged = false;                 // A discarded loan whose lender has its outcome.
   std::map<std::uint64_t, std::vector<const proto::Object*>> contents;  // By holder.
 };
 
@@ -46,7 +46,8 @@ class DuplicateRemover {
       add_message(forwarded.destination_shard(), forwarded.message());
     select_roots();
     select_messages();
-    select_loans();
+    select_loans(arrivals);
+    for (const auto& [id, lending] : arrivals.lost_lendings) merge_loan(lending);
     select_items();
     for (const Container& container : containers_) write_container(container);
     return std::move(losses_);
@@ -55,7 +56,7 @@ class DuplicateRemover {
  private:
   struct RootCopy {
     proto::Object* object = nullptr;
-    const Container* container = nullptr;
+    Container* container = nullptr;
   };
   struct ItemCopy {
     const proto::Object* object = nullptr;
@@ -91,9 +92,14 @@ class DuplicateRemover {
 
   Container& add_container(std::uint32_t shard, ObjectList objects) {
     Container& container = containers_.emplace_back(Container{shard, std::move(objects)});
+    index_contents(container);
+    return container;
+  }
+
+  static void index_contents(Container& container) {
+    container.contents.clear();
     for (const proto::Object& object : container.objects)
       container.contents[object.holder()].push_back(&object);
-    return container;
   }
 
   void add_message(std::uint32_t shard, proto::Message message) {
@@ -127,7 +133,8 @@ class DuplicateRemover {
     }
   }
 
-  // A message has been consumed if one of its items has a later copy.
+  // A message has been consumed if one of its items has a later copy. If its target is still in the
+  // message's shard, that was a lost record, so the target has yet to get the other goods.
   void select_messages() {
     HashMap<std::uint64_t, std::uint64_t> latest_ticks;
     for (const Container& container : containers_) {
@@ -148,41 +155,68 @@ class DuplicateRemover {
       return item.tick() < latest_ticks.at(item.id());
     };
     for (Container& container : containers_) {
-      container.is_discarded =
-          container.message &&
-          (latest_copies.at(container.message->id()) != &container ||
-           (!container.message->has_loan() && std::ranges::any_of(container.objects, is_outdated)));
+      if (!container.message) continue;
+      const auto target = roots_.find(container.message->target());
+      const bool has_target =
+          target != roots_.end() && target->second.container->shard == container.shard;
+      container.is_discarded = latest_copies.at(container.message->id()) != &container ||
+                               (!container.message->has_loan() && !has_target &&
+                                std::ranges::any_of(container.objects, is_outdated));
+      if (container.message->has_loan() && !container.is_discarded)
+        latest_loans_[container.message->id()] = &container;
     }
   }
 
   // Keeps the latest loan for which a group is locked, and unlocks the groups without one.
-  void select_loans() {
-    std::vector<Container*> loans;
-    for (Container& container : containers_) {
-      if (container.message && container.message->has_loan() && !container.is_discarded)
-        loans.push_back(&container);
-    }
-    std::ranges::stable_sort(loans, std::greater(), [](const Container* container) {
-      return container->message->loan().lent_roots(0).tick();
-    });
-    HashSet<std::uint64_t> lent_ids;
-    for (Container* container : loans) {
+  void select_loans(const Arrivals& arrivals) {
+    for (const auto& [id, container] : latest_loans_ | std::views::reverse) {
       const proto::Message& message = *container->message;
       const auto is_awaiting_loan = [&](const proto::Object& lent) {
         const auto root = roots_.find(lent.id());
-        return root != roots_.end() && !lent_ids.contains(lent.id()) &&
+        return root != roots_.end() && !awaited_loans_.contains(lent.id()) &&
                is_locked_for_loan(root->second.object->data(), lent.data(), message);
       };
-      container->is_discarded = !std::ranges::all_of(message.loan().lent_roots(), is_awaiting_loan);
+      container->is_discarded = arrivals.lost_lendings.contains(id) ||
+                                !std::ranges::all_of(message.loan().lent_roots(), is_awaiting_loan);
       if (container->is_discarded) continue;
-      for (const proto::Object& lent : message.loan().lent_roots()) lent_ids.insert(lent.id());
+      for (const proto::Object& lent : message.loan().lent_roots())
+        awaited_loans_[lent.id()] = container;
     }
     for (const auto& [id, root] : roots_) {
-      if (root.object->data().borrower() == 0 || lent_ids.contains(id)) continue;
+      if (root.object->data().borrower() == 0 || awaited_loans_.contains(id)) continue;
       root.object->mutable_data()->clear_borrower();
       losses_.push_back(
           fmt::format("the loan of object {} is lost; it is unlocked without its items", id));
     }
+  }
+
+  // The lender may be locked for an earlier loan, which then has its present state.
+  void merge_loan(const proto::Message& lending) {
+    const auto loan = latest_loans_.find(lending.id());
+    const auto lender = roots_.find(lending.sender());
+    if (loan == latest_loans_.end() || lender == roots_.end()) return;
+    const auto awaited = awaited_loans_.find(lending.sender());
+    Container& output =
+        awaited == awaited_loans_.end() ? *lender->second.container : *awaited->second;
+    ObjectList& roots =
+        output.message ? *output.message->mutable_loan()->mutable_roots() : output.objects;
+    std::vector<proto::Object*> members;
+    for (const proto::Object& lent : lending.loan().lent_roots()) {
+      const auto member = std::ranges::find(roots, lent.id(), &proto::Object::id);
+      if (member == roots.end() || roots_.at(lent.id()).container != lender->second.container)
+        return;
+      members.push_back(&*member);
+    }
+    for (proto::Object* member : members) {
+      losses_.push_back(fmt::format("object {} gets the outcome of loan {} (amount {})",
+                                    member->id(), lending.id(),
+                                    merge_loan_balance(loan->second->message->loan(), *member)));
+    }
+    merge_loan_items(lending.items(), std::exchange(loan->second->objects, {}), lending.sender(),
+                     output.objects);
+    loan->second->is_merged = true;
+    index_contents(*loan->second);
+    index_contents(output);
   }
 
   void select_items() {
@@ -228,6 +262,7 @@ class DuplicateRemover {
   }
 
   void write_container(const Container& container) {
+    if (container.is_merged) return;
     proto::ShardState& state = states_[container.shard];
     ObjectList* output = state.mutable_objects();
     if (!container.message) {
@@ -296,6 +331,8 @@ class DuplicateRemover {
   std::deque<Container> containers_;
   std::map<std::uint64_t, RootCopy> roots_;  // The copies that stay, as in items_.
   HashMap<std::uint64_t, ItemCopy> items_;
+  std::map<std::uint64_t, Container*> latest_loans_;  // By id, which rises with each lending.
+  HashMap<std::uint64_t, Container*> awaited_loans_;  // By lent root.
   std::vector<std::string> losses_;
 };
 

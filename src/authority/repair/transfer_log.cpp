@@ -9,12 +9,16 @@ void TransferLog::add_record(const ShardMetadata& metadata, const proto::Record&
     const proto::SealedGroup& group = *transfers.sealed_groups.at(key);
     sent[key.destination].groups.try_emplace(group.sequence(), group);
   }
-  for (const ForwardedMessageKey& key : result.forwarded_messages)
+  for (const ForwardedMessageKey& key : result.forwarded_messages) {
     sent[key.destination].messages.try_emplace(key.sequence, *transfers.forwarded_messages.at(key));
+    sent[key.destination].message_indexes.try_emplace(key.sequence, metadata.index);
+  }
   const proto::Import& import = record.import_entries();
   const ShardId source{import.source_shard()};
-  for (const proto::SealedGroup& group : import.groups())
+  for (const proto::SealedGroup& group : import.groups()) {
     received[source].groups.try_emplace(group.sequence(), group);
+    received[source].group_indexes.try_emplace(group.sequence(), metadata.index);
+  }
   for (const proto::ForwardedMessage& forwarded : import.messages())
     received[source].messages.try_emplace(forwarded.sequence(), forwarded);
 }

@@ -14,6 +14,9 @@ struct TransferLog {
   struct Route {
     std::map<std::uint64_t, proto::SealedGroup> groups;
     std::map<std::uint64_t, proto::ForwardedMessage> messages;
+    // The log indexes of the records that have imported `groups` or sent `messages`.
+    std::map<std::uint64_t, LogIndex> group_indexes;
+    std::map<std::uint64_t, LogIndex> message_indexes;
   };
 
   // For an accepted record, with the state after it.

@@ -33,7 +33,61 @@ std::string describe_message(const proto::Message& message) {
                      message.target(), message.amount(), item_ids);
 }
 
+// The transactions of a lost borrower have changed both sides, but only the lent one is known.
+void report_lost_borrower(const proto::Message& message, std::vector<std::string>& repairs) {
+  const proto::Loan& loan = message.loan();
+  for (const proto::Object& root : loan.roots()) {
+    const auto lent = std::ranges::find(loan.lent_roots(), root.id(), &proto::Object::id);
+    if (lent == loan.lent_roots().end() || lent->data().balance() == root.data().balance())
+      continue;
+    repairs.push_back(fmt::format(
+        "a lost transaction of object {} has changed the balance of object {} by {:+}, which stays",
+        message.sender(), root.id(), root.data().balance() - lent->data().balance()));
+  }
+}
+
+// Takes up to `debt` from `sender`, and then from the messages that it has yet to get.
+std::int64_t collect_debt(proto::ShardState& state, proto::Object& sender, std::int64_t debt) {
+  std::int64_t paid_amount = 0;
+  const auto pay_from = [&](std::int64_t balance) {
+    const std::int64_t amount = std::min(debt - paid_amount, balance);
+    paid_amount += amount;
+    return balance - amount;
+  };
+  sender.mutable_data()->set_balance(pay_from(sender.data().balance()));
+  for (proto::Message& message : *state.mutable_messages()) {
+    if (message.target() == sender.id()) message.set_amount(pay_from(message.amount()));
+  }
+  return paid_amount;
+}
+
+// Returns the copy that will replace the locked `root`, or null if a transaction has deleted it.
+proto::Object* find_lent_copy(std::span<proto::ShardState> states, const proto::Object& root) {
+  for (proto::ShardState& state : states) {
+    for (proto::Message& message : *state.mutable_messages()) {
+      if (!message.has_loan()) continue;
+      auto& copies = *message.mutable_loan()->mutable_roots();
+      const auto copy = std::ranges::find(copies, root.id(), &proto::Object::id);
+      if (copy != copies.end()) return &*copy;
+    }
+  }
+  return nullptr;
+}
+
 }  // namespace
+
+// A message from before rules version 6 has no epoch, so every departure counts as later.
+bool TransferRepair::LostSendings::has_sender_left(const proto::Message& message) const {
+  const auto epoch = root_epochs.find(message.sender());
+  return epoch != root_epochs.end() && epoch->second > message.sender_epoch();
+}
+
+// A lender that has stayed lacks the outcome of its loan, and a sender that has left lacks its
+// goods.
+bool TransferRepair::LostSendings::needs_return(const proto::Message& sent,
+                                                const proto::Message& returned) const {
+  return returned.is_returned() && !sent.is_returned() && sent.has_loan() != has_sender_left(sent);
+}
 
 TransferRepair::TransferRepair(std::span<const AuthoritySnapshot> shards,
                                std::vector<TransferLog> logs)
@@ -99,8 +153,41 @@ bool TransferRepair::has_moved_on(const proto::SealedGroup& group) const {
   });
 }
 
+// Returns whether the target of `forwarded` has left its destination in lost records, unless the
+// source had imported that departure before it sent the message.
+bool TransferRepair::may_have_consumed(ShardId source, const proto::ForwardedMessage& forwarded) {
+  const ShardId destination{forwarded.destination_shard()};
+  const auto& root_epochs = lost_sendings_[to_number(destination)].root_epochs;
+  const auto departure = root_epochs.find(forwarded.message().target());
+  if (departure == root_epochs.end()) return false;
+  const auto is_departure = [&](const proto::Object& object) {
+    return object.id() == departure->first && object.epoch() == departure->second;
+  };
+  const TransferLog::Route& received = logs_[to_number(source)].received[destination];
+  const LogIndex sending_index =
+      logs_[to_number(source)].sent[destination].message_indexes[forwarded.sequence()];
+  return std::ranges::none_of(received.groups, [&](const auto& entry) {
+    return received.group_indexes.at(entry.first) <= sending_index &&
+           std::ranges::any_of(entry.second.objects(), is_departure);
+  });
+}
+
+void TransferRepair::collect_lost_lendings(Arrivals& arrivals) const {
+  for (std::uint32_t shard = 0; shard < shards_.size(); ++shard) {
+    const LostSendings& lost = lost_sendings_[shard];
+    for (const auto& [id, message] : lost.messages) {
+      if (message->has_loan() && !message->is_returned() &&
+          message->loan().lender_shard() == shard && !lost.has_sender_left(*message) &&
+          std::ranges::count(shards_[shard].messages, id, &proto::Message::id) == 0) {
+        arrivals.lost_lendings[id] = *message;
+      }
+    }
+  }
+}
+
 Arrivals TransferRepair::collect_lost_imports(std::vector<std::string>& repairs) {
   Arrivals arrivals;
+  collect_lost_lendings(arrivals);
   for (ShardId source{}; to_number(source) < shards_.size(); source = get_successor(source)) {
     for (const auto& [destination, sent] : logs_[to_number(source)].sent) {
       for (const auto& [sequence, group] : sent.groups) {
@@ -113,16 +200,18 @@ Arrivals TransferRepair::collect_lost_imports(std::vector<std::string>& repairs)
       for (const auto& [sequence, forwarded] : sent.messages) {
         if (!forwarded.has_message() || !is_import_lost(source, forwarded)) continue;
         const std::uint64_t id = forwarded.message().id();
+        const auto& passed_messages = lost_sendings_[to_number(destination)].messages;
+        const auto passed = passed_messages.find(id);
         // Lost records have passed it on, or have sent what it returns.
         if (lost_sendings_[to_number(source)].messages.contains(id) ||
-            lost_sendings_[to_number(destination)].messages.contains(id)) {
+            (passed != passed_messages.end() &&
+             !lost_sendings_[to_number(destination)].needs_return(*passed->second,
+                                                                  forwarded.message()))) {
           paid_message_ids_.insert(id);
+          if (passed != passed_messages.end()) report_lost_borrower(*passed->second, repairs);
           continue;
         }
-        // The kept copy of a target that has left since may have consumed it.
-        if (!forwarded.message().has_loan() &&
-            lost_sendings_[to_number(destination)].root_epochs.contains(
-                forwarded.message().target())) {
+        if (!forwarded.message().has_loan() && may_have_consumed(source, forwarded)) {
           repairs.push_back(
               fmt::format("the {} is lost unless its target had it before it left shard {}",
                           describe_message(forwarded.message()), to_number(destination)));
@@ -141,14 +230,22 @@ void TransferRepair::erase_sent_messages(std::span<proto::ShardState> states,
                                          std::vector<std::string>& repairs) {
   for (std::uint32_t shard = 0; shard < states.size(); ++shard) {
     auto& messages = *states[shard].mutable_messages();
-    const auto is_sent = [&](const proto::Message& message) {
+    const auto is_sent = [&](proto::Message& message) {
       // The lender's lock decides which copy of a loan stays.
-      if (message.has_loan() || !lost_sendings_[shard].messages.contains(message.id()))
-        return false;
-      paid_message_ids_.insert(message.id());
-      repairs.push_back(fmt::format("shard {} drops the {}, which it has sent on", shard,
-                                    describe_message(message)));
-      return true;
+      if (message.has_loan()) return false;
+      if (lost_sendings_[shard].messages.contains(message.id())) {
+        paid_message_ids_.insert(message.id());
+        repairs.push_back(fmt::format("shard {} drops the {}, which it has sent on", shard,
+                                      describe_message(message)));
+        return true;
+      }
+      // A departure forwards the pending messages, so this one was consumed before it. Its items
+      // stay in it unless they have later copies.
+      if (!lost_sendings_[shard].root_epochs.contains(message.target())) return false;
+      repairs.push_back(fmt::format("the target of the {} has had it before it left shard {}",
+                                    describe_message(message), shard));
+      message.clear_amount();
+      return message.items().empty();
     };
     messages.erase(std::remove_if(messages.begin(), messages.end(), is_sent), messages.end());
   }
@@ -160,19 +257,20 @@ void TransferRepair::debit_senders(std::span<proto::ShardState> states,
     const LostSendings& lost = lost_sendings_[shard];
     std::map<std::uint64_t, std::int64_t> debts;  // By sender.
     for (const auto& [id, message] : lost.messages) {
-      // A sender that has left the shard since then has taken its balance along.
       if (message->amount() <= 0 || message->is_returned() || message->is_recovered() ||
           get_object_shard(ObjectId{id}) != ShardId{shard} || paid_message_ids_.contains(id) ||
-          lost.root_epochs.contains(message->sender()))
+          lost.has_sender_left(*message))
         continue;
       std::int64_t& debt = debts[message->sender()];
       debt += std::min(message->amount(), INT64_MAX - debt);
     }
     for (proto::Object& sender : *states[shard].mutable_objects()) {
       const auto debt = debts.find(sender.id());
-      if (debt == debts.end() || sender.data().borrower() != 0) continue;
-      const std::int64_t amount = std::min(debt->second, sender.data().balance());
-      sender.mutable_data()->set_balance(sender.data().balance() - amount);
+      if (debt == debts.end()) continue;
+      proto::Object* payer =
+          sender.data().borrower() == 0 ? &sender : find_lent_copy(states, sender);
+      const std::int64_t amount =
+          payer == nullptr ? 0 : collect_debt(states[shard], *payer, debt->second);
       repairs.push_back(fmt::format("object {} pays {} of the {} that it has sent to other shards",
                                     sender.id(), amount, debt->second));
     }

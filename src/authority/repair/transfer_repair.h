@@ -15,6 +15,8 @@ namespace nimbara {
 struct Arrivals {
   std::vector<proto::SealedGroup> groups;
   std::vector<proto::ForwardedMessage> messages;
+  // By id: the loans, as they were lent, that the latest copy of their lender precedes.
+  std::map<std::uint64_t, proto::Message> lost_lendings;
 };
 
 // Call the methods in their order. Each describes its changes in `repairs`.
@@ -24,13 +26,18 @@ class TransferRepair {
   TransferRepair(std::span<const AuthoritySnapshot> shards, std::vector<TransferLog> logs);
 
   [[nodiscard]] Arrivals collect_lost_imports(std::vector<std::string>& repairs);
-  // Drops the pending messages that lost records have sent to another shard.
+  // Drops the pending messages that lost records have sent on, or whose target they have.
   void erase_sent_messages(std::span<proto::ShardState> states, std::vector<std::string>& repairs);
   // Takes the amounts of the other lost sendings from their senders. `states` has no duplicates.
   void debit_senders(std::span<proto::ShardState> states, std::vector<std::string>& repairs) const;
 
  private:
   struct LostSendings {
+    // Returns whether the sender of `message` has left after sending it, with its effects.
+    [[nodiscard]] bool has_sender_left(const proto::Message& message) const;
+    [[nodiscard]] bool needs_return(const proto::Message& sent,
+                                    const proto::Message& returned) const;
+
     std::map<std::uint64_t, const proto::Message*> messages;  // By id.
     std::map<std::uint64_t, std::uint64_t> root_epochs;       // The highest of each root.
   };
@@ -38,6 +45,8 @@ class TransferRepair {
   [[nodiscard]] const TransferState& get_transfers(ShardId shard) const {
     return shards_[to_number(shard)].metadata.transfers;
   }
+  void collect_lost_lendings(Arrivals& arrivals) const;
+  [[nodiscard]] bool may_have_consumed(ShardId source, const proto::ForwardedMessage& forwarded);
   void collect_lost_sendings(ShardId source, ShardId destination);
   [[nodiscard]] bool is_import_lost(ShardId source, const proto::SealedGroup& group);
   [[nodiscard]] bool is_import_lost(ShardId source, const proto::ForwardedMessage& forwarded);

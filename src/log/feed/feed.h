@@ -81,7 +81,9 @@ class Feed {
 
   // Returns an update that only identifies the present state.
   [[nodiscard]] proto::FeedUpdate make_header() const {
-    return make_update_header(position_.index, position_.world_time_us);
+    proto::FeedUpdate header = make_update_header(position_.index, position_.world_time_us);
+    header.set_trailing_entry_count(position_.trailing_entry_count);
+    return header;
   }
   // Call it after the router. Sends nothing to a subscriber that `entry` doesn't concern.
   void send_entry(Subscriber& subscriber, const FeedEntry& entry);

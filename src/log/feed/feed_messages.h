@@ -17,6 +17,7 @@ inline constexpr std::size_t copy_window_object_count = 4'096;
 struct FeedPosition {
   LogIndex index{};
   std::int64_t world_time_us = 0;
+  std::uint64_t trailing_entry_count = 0;  // As in FeedUpdate.
 };
 
 // Starts a leadership.

@@ -149,7 +149,9 @@ FeedPublisher::Service& FeedPublisher::get_service() {
 }
 
 FeedPosition FeedPublisher::get_position() const {
-  return {authority_.get_metadata().index, authority_.get_metadata().world_time_us};
+  const ShardMetadata& metadata = authority_.get_metadata();
+  return {metadata.index, metadata.world_time_us,
+          to_number(metadata.index) - metadata.lineage.last_record().index()};
 }
 
 void FeedPublisher::publish_entry(const std::shared_ptr<const FeedEntry>& entry) {

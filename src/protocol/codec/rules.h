@@ -35,6 +35,7 @@ struct Rules {
   bool has_user_directory = version >= 6;
   bool renumbers_duplicate_items = version >= 6;  // On import.
   bool saves_recovery_terms = version >= 6;
+  bool saves_sender_epochs = version >= 6;
   bool skips_lost_world_field_versions = version >= 6;
 };
 

@@ -234,9 +234,9 @@ bool GhostFeed::observe_neighbour(Neighbour& neighbour) {
   const FeedSubscription& subscription = neighbour.feed.get_subscription();
   // Until its first update from a recovered shard, the store has the copies from before the loss.
   if (subscription.get_index() == LogIndex{}) return false;
-  return observations_->add_observation(make_observation(to_number(neighbour.shard),
-                                                         to_number(subscription.get_term()),
-                                                         to_number(subscription.get_index())));
+  return observations_->add_observation(
+      make_observation(to_number(neighbour.shard), to_number(subscription.get_term()),
+                       to_number(subscription.get_record_index())));
 }
 
 void GhostFeed::merge_update(ShardId shard, ShardFeed& feed, const proto::FeedUpdate& update) {

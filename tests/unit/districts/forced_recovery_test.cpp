@@ -29,6 +29,9 @@ constexpr const char* source = R"(
   end)
   nimbara.define_action('credit', function(_, target) nimbara.mint_money(target, 1) end)
   nimbara.define_action('seize', function(actor, target) nimbara.transfer_item(target.items[1], target, actor) end)
+  nimbara.define_action('hand_over', function(actor, target)
+    for _, item in ipairs(actor.items) do nimbara.transfer_item(item, actor, target) end
+  end)
   nimbara.define_action('set_weather', function() nimbara.set_world_field('weather', 'rain') end)
   nimbara.define_action('find_account', function() nimbara.find_by_key('account:ada') end)
   nimbara.define_action('list_players', function() nimbara.list_online_players() end)
@@ -428,6 +431,64 @@ TEST_F(ForcedRecoveryTest, RepairDeliversNoMessageThatLostRecordsHaveReturned) {
 
   EXPECT_EQ(find_object(late_west_)->data->balance(), 100);
   EXPECT_EQ(count_inventory().balance, 400);
+}
+
+TEST_F(ForcedRecoveryTest, RepairDebitsOnlyThePaymentsAfterTheSendersLastDeparture) {
+  lose_records(1, [&] {
+    expect_payment_to_arrive(early_east_, late_west_);
+    travel_to_shard(early_east_, 0);
+    travel_to_shard(early_east_, 1);
+    expect_payment_to_arrive(early_east_, late_west_);
+  });
+
+  repair_city_from_logs();
+
+  EXPECT_EQ(find_object(early_east_)->data->balance(), 80);
+  EXPECT_EQ(count_inventory().balance, 400);
+}
+
+TEST_F(ForcedRecoveryTest, RepairDeliversOnlyThePaymentsAfterTheTargetsLastDeparture) {
+  lose_records(1, [&] {
+    expect_payment_to_arrive(late_west_, early_east_);
+    travel_to_shard(early_east_, 0);
+    travel_to_shard(early_east_, 1);
+    expect_payment_to_arrive(late_west_, early_east_);
+  });
+
+  repair_city_from_logs();
+
+  EXPECT_EQ(find_object(early_east_)->data->balance(), 120);
+  EXPECT_EQ(count_inventory().balance, 400);
+}
+
+TEST_F(ForcedRecoveryTest, RepairDebitsMoneyThatTheSenderHasYetToGet) {
+  lose_records(1, [&] {
+    for (int count = 0; count < 2; ++count) expect_payment_to_arrive(late_west_, early_east_);
+    for (int count = 0; count < 12; ++count) expect_payment_to_arrive(early_east_, late_west_);
+  });
+
+  repair_city_from_logs();
+
+  EXPECT_EQ(find_object(early_east_)->data->balance(), 0);
+  EXPECT_EQ(count_inventory().balance, 400);
+}
+
+TEST_F(ForcedRecoveryTest, RepairGivesALenderTheOutcomesOfItsLostLoans) {
+  lose_records(1, [&] {
+    for (const char* action : {"credit", "seize", "credit"}) {
+      send_goods(action, late_west_, early_east_);
+      wait_until([&] { return !find_object(early_east_)->is_lent(); });
+    }
+    send_goods("hand_over", late_west_, early_east_);
+    wait_until([&] { return !find_object(early_east_)->is_lent(); });
+  });
+
+  repair_city_from_logs();
+
+  EXPECT_EQ(find_object(early_east_)->data->balance(), 102);
+  EXPECT_FALSE(find_object(early_east_)->is_lent());
+  EXPECT_EQ(find_object(item_)->holder, early_east_);
+  EXPECT_EQ(find_object(west_item_)->holder, early_east_);
 }
 
 // Expected to fail: no surviving log tells whether late_east_ was paid or has minted the money.

@@ -29,6 +29,10 @@ void LoanChecker::lend_group(const proto::Operation::Lend& lend) {
   message.set_id(lend.id());
   message.set_sender(lend.root());
   message.set_target(lend.borrower());
+  if (state_.shard->rules_version >= 6) {
+    message.set_sender_epoch(
+        to_number(state_.objects[state_.find_present_object(lend.root())].epoch));
+  }
   state_.timeline.message_transits[lend.id()] = {
       ObjectId{lend.root()},
       ObjectId{lend.borrower()},

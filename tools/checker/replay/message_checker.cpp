@@ -28,6 +28,10 @@ void MessageChecker::send_message(const proto::Operation::SendMessage& send) {
   message.set_target(send.target());
   message.set_amount(send.amount());
   message.set_payload(send.payload());
+  if (state_.shard->rules_version >= 6) {
+    message.set_sender_epoch(
+        to_number(state_.objects[state_.find_present_object(send.sender())].epoch));
+  }
   state_.timeline.message_transits[send.id()] = {
       ObjectId{send.sender()},
       ObjectId{send.target()},
