@@ -34,9 +34,10 @@ std::int64_t submit_action(Backend& backend, const ApiRequest& request,
   }
   Operation operation = request.make_operation();
   set_action(operation);
-  if (operation.idempotency_key && !backend.operations.has_action_key()) {
+  if (operation.idempotency_key && !backend.operations.is_compared_with_others()) {
     backend.city.require_current_shard({});
     detect_former_databases(backend);
+    backend.operations.mark_compared_with_others();
   }
   if (const std::size_t size = operation.action.ByteSizeLong();
       size > game::max_action_byte_count) {

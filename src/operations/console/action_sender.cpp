@@ -100,7 +100,6 @@ class ActionSender::Implementation final : public Process, private ClientObserve
       return;
     }
     options.backlog = make_backlog();
-    has_backlog_ = !options.backlog.actions.empty();
     client_.emplace(host_, std::move(options), static_cast<ClientObserver&>(*this));
   }
 
@@ -216,12 +215,8 @@ class ActionSender::Implementation final : public Process, private ClientObserve
         has_backlog_ = false;
       }
       drop_foreign_commands();
-      // With a backlog, the world has every earlier action, and the history may have finished a
-      // later one.
-      if (!has_backlog_) {
-        log_.roll_back_lost_operations(client_->get_character(),
-                                       client_->export_actions().first_sequence);
-      }
+      log_.roll_back_lost_operations(client_->get_character(),
+                                     client_->export_actions().first_sequence);
     }
     if (event.type != ConnectionEvent::Type::session_ended) return;
     session_error_ = fmt::format("{}: {}", get_reason_name(event.end_reason), event.detail);
@@ -234,7 +229,6 @@ class ActionSender::Implementation final : public Process, private ClientObserve
   net::EventLoop loop_;
   net::Host& host_;
   std::optional<Client> client_;
-  bool has_backlog_ = false;  // At the start of `client_`.
   Instant next_login_time_;
   std::string session_error_;
   std::set<std::string> dial_errors_;             // Since submissions_ was last empty.

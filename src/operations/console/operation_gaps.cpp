@@ -11,17 +11,25 @@ void detect_former_databases(const Backend& backend) {
   constexpr std::size_t unlimited_count = std::numeric_limits<std::size_t>::max();
   const std::string own_key = make_account_key(backend.operations.get_service_account());
   std::map<ObjectId, std::uint64_t> last_sequences;
+  ObjectId own_actor{};
   backend.history.read_present_state([&](const history::CityState& state) {
     if (state.get_shards().empty()) return;
     const KeyIndex& keys = state.get_shards().front().authority.get_state().keys;
     for (const ObjectId actor : keys.sample_owners(make_account_key(console_account_prefix),
                                                    unlimited_count, unlimited_count)) {
-      if (keys.get_key(actor) != own_key)
+      if (keys.get_key(actor) == own_key) {
+        own_actor = actor;
+      } else {
         last_sequences[actor] = std::max<std::uint64_t>(state.get_last_action_sequence(actor), 1);
+      }
     }
   });
   for (const auto& [actor, sequence] : last_sequences) {
-    if (!backend.operations.has_actor(actor)) backend.operations.detect_gap(actor, sequence);
+    // Shard 0 gives ascending ids to the accounts that it registers.
+    if (actor > own_actor || backend.operations.has_actor(actor) ||
+        !backend.operations.has_action_key()) {
+      backend.operations.detect_gap(actor, sequence);
+    }
   }
 }
 

@@ -5,8 +5,8 @@
 
 namespace nimbara::console {
 
-// For a database that has yet to accept a key: records one gap for the service character of each
-// other database.
+// Records a gap for the service character of each other database that has acted since this one
+// began, or at all if this one has yet to accept a key. It visits every key of the city.
 void detect_former_databases(const Backend& backend);
 
 // Records the new gaps, and returns the unacknowledged ones.

@@ -2,6 +2,7 @@
 // the outbox of the service character's actions, so one commit saves all three.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <nlohmann/json_fwd.hpp>
@@ -86,6 +87,9 @@ class OperationLog {
 
   // Returns whether an action has an idempotency key.
   [[nodiscard]] bool has_action_key();
+  // Whether this process has searched a current state for the actions of other databases.
+  [[nodiscard]] bool is_compared_with_others() const { return is_compared_with_others_; }
+  void mark_compared_with_others() { is_compared_with_others_ = true; }
   // Returns whether an action or a gap of `actor` is recorded.
   [[nodiscard]] bool has_actor(ObjectId actor);
   // Records a gap if `actor` has used sequences up to `last_sequence` that no operation has.
@@ -107,6 +111,7 @@ class OperationLog {
   std::mutex mutex_;
   std::condition_variable result_condition_;
   bool is_stopping_ = false;
+  std::atomic<bool> is_compared_with_others_ = false;
   history::Database database_;
 };
 

@@ -142,16 +142,14 @@ std::optional<std::int64_t> find_net_deposit(const Entry& transfer, ObjectId pla
   return is_shared ? std::optional(std::max<std::int64_t>(net_count, 0)) : std::nullopt;
 }
 
-// Without a record of the contents, those count that no later entry has put into the bag or
-// enlarged.
+// Without a record of the contents, the goods count that no later entry has put into the bag.
 void add_earlier_contents(Database& database, const Entry& transfer, ReturnSource& source) {
   ReturnSource::MovedGoods& moved_goods = *source.moved_goods;
   for (const proto::Object& content : source.contents) {
-    const ObjectId id{content.id()};
-    if (moved_goods.contains(ObjectId{content.holder()}) &&
-        !history::has_later_addition(database, id, transfer.sequence)) {
-      moved_goods[id] = get_item_goods(content);
-    }
+    if (!moved_goods.contains(ObjectId{content.holder()})) continue;
+    const ItemGoods goods =
+        history::subtract_later_additions(database, get_item_goods(content), transfer.sequence);
+    if (goods.unit_count > 0) moved_goods[goods.id] = goods;
   }
   source.has_inferred_contents = true;
 }

@@ -149,7 +149,7 @@ void RowReader::read_root(Section& section, const proto::TypeDefinition& type) {
 }
 
 void RowReader::read_item(Section& section) {
-  const std::string id = read_identifier(section, "id", max_id_byte_count);
+  std::string id = read_identifier(section, "id", max_id_byte_count);
   section.require_key("holder");
   std::optional<Reference> holder = read_reference(section, "holder");
   world::Placement placement;
@@ -160,6 +160,7 @@ void RowReader::read_item(Section& section) {
     held_count += objects_.read_item(section, ObjectId{}, /*depth=*/1, placement);
   }
   if (!holder) return;
+  if (id.empty() && !placement.objects.empty()) id = placement.objects.front().data().unique_key();
   items_.push_back({make_row(section, id, std::move(placement)), std::move(*holder),
                     hash_values(section.get_table())});
 }

@@ -151,12 +151,19 @@ std::optional<std::uint64_t> find_later_transfer(Database& database,
   return std::nullopt;
 }
 
-bool has_later_addition(Database& database, ObjectId item, std::uint64_t sequence) {
-  Statement row = database.prepare(
-      "SELECT 1 FROM participants JOIN entries USING (sequence) WHERE object = ?1 AND "
-      "sequence > ?2 AND is_transfer AND iif(name IN ('transfer.cash', 'transfer.units', "
-      "'transfer.mint'), destination = ?1 AND (balance > 0 OR quantity > 0), item = ?1)");
-  return row.bind(item, sequence).step();
+ItemGoods subtract_later_additions(Database& database, ItemGoods goods, std::uint64_t sequence) {
+  Statement rows = database.prepare(
+      "SELECT name IN ('transfer.cash', 'transfer.units', 'transfer.mint') AS is_amount, "
+      "max(quantity, 0), max(balance, 0) FROM participants JOIN entries USING (sequence) "
+      "WHERE object = ?1 AND sequence > ?2 AND is_transfer AND "
+      "iif(is_amount, destination = ?1, item = ?1)");
+  for (rows.bind(goods.id, sequence); goods.unit_count > 0 && rows.step();) {
+    const bool is_amount = rows.get_integer<bool>(0);
+    goods.unit_count -=
+        is_amount ? std::min(goods.unit_count, rows.get_integer(1)) : goods.unit_count;
+    goods.balance -= std::min(goods.balance, rows.get_integer(2));
+  }
+  return goods;
 }
 
 void annotate_entries(Database& database, std::span<Entry> entries, ObjectId player) {

@@ -46,9 +46,10 @@ std::int64_t deduct_goods(std::span<Loss> losses, const std::optional<ItemGoods>
 [[nodiscard]] std::optional<std::uint64_t> find_later_transfer(Database& database,
                                                                std::span<const ObjectId> objects,
                                                                std::uint64_t sequence);
-// Returns whether a transfer after `sequence` has created or moved `item`, or added units or cash
-// to it.
-[[nodiscard]] bool has_later_addition(Database& database, ObjectId item, std::uint64_t sequence);
+// Returns `goods` without the units and cash that transfers after `sequence` have added. It has no
+// units if such a transfer has created or moved the item.
+[[nodiscard]] ItemGoods subtract_later_additions(Database& database, ItemGoods goods,
+                                                 std::uint64_t sequence);
 // Sets Entry::return_state and Entry::stash_totals, which include those of `player`.
 void annotate_entries(Database& database, std::span<Entry> entries, ObjectId player);
 
