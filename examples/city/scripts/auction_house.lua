@@ -36,9 +36,14 @@ nimbara.define_action("listings", function(player, arguments)
   if check.get_value(arguments, "item") ~= nil then
     index, equal = "by_price", {item_type = check.get_text(arguments, "item", 64)}
   end
+  -- Each read of a distant listing or seller borrows it, so only the page's first offer is checked.
+  local has_offer = false
   return list_page("listing", index, {equal = equal}, arguments, function(entry)
-    if not entry.object.is_accessible then return end
-    if not is_on_sale(entry.object) then return close_listing(entry.object, entry.fields.seller) end
+    if not has_offer then
+      if not entry.object.is_accessible then return end
+      if not is_on_sale(entry.object) then return close_listing(entry.object, entry.fields.seller) end
+      has_offer = true
+    end
     return {listing = entry.object, item = entry.fields.item_type, price = entry.fields.price}
   end)
 end)
