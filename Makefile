@@ -18,7 +18,7 @@ JOBS ?= $(shell scripts/count_jobs.sh)
 
 build_directory := build/$(PRESET)
 nimbara := $(build_directory)/nimbara
-ctest = ctest --test-dir $(build_directory) --output-on-failure \
+ctest = scripts/run_ctest.sh $(build_directory) \
   $(if $(TESTS),--label-regex "^($$(echo $(TESTS) | tr ' ' '|'))$$")
 
 .PHONY: build run sdk check test fuzz lint package compare configure clean

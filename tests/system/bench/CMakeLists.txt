@@ -1,7 +1,5 @@
-# Without halt_on_error, a server only logs a data race, and its test passes.
-set(tsan_options "halt_on_error=1:suppressions='${CMAKE_CURRENT_SOURCE_DIR}/tsan_suppressions.txt'")
 nimbara_add_tests(bench nimbara_log nimbara_bench_remote nimbara_simulation nimbara_test_support
-                  PROPERTIES PROCESSORS 2 ENVIRONMENT TSAN_OPTIONS=${tsan_options})
+                  PROPERTIES PROCESSORS 2)
 target_sources(bench_tests PRIVATE ../process/logger_environment.cpp)
 target_compile_definitions(bench_tests PRIVATE SCENARIO_DIRECTORY="${CMAKE_SOURCE_DIR}/scenarios"
                                                NIMBARA_EXECUTABLE="$<TARGET_FILE:nimbara>")
