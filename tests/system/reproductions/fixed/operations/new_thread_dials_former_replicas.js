@@ -2,8 +2,9 @@
 // a link or a session, although `gateway_threads` counts them. --control moves only two of the three replicas.
 // Takes about 30 s.
 import fs from "node:fs";
-import { Cluster, IS_CONTROL, allocateAddress, expectEqual, pollCondition } from "../../harness/index.js";
+import { Cluster, IS_CONTROL, allocateAddress, expectEqual, pollCondition, waitUntil } from "../../harness/index.js";
 
+const REPLICA_COUNT = 3;
 const metricsAddress = allocateAddress();
 const cluster = await Cluster.start({
   configureProcesses: (cluster) => {
@@ -25,11 +26,11 @@ function countReplicaLinks() {
 
 await cluster.connectClient("ada");
 for (let index = 0; index < (IS_CONTROL ? 2 : 3); ++index) await cluster.moveReplica(index);
-await pollCondition(() => countReplicaLinks() === 3, 5000);
-const linkCountPerThread = countReplicaLinks();
+// A thread also has a link to a former or a duplicate address for a moment, so only the awaited counts are samples.
+await waitUntil("the first thread has a link to each replica", () => countReplicaLinks() === REPLICA_COUNT);
 
 await cluster.connectClients("bob", "cyd", "dan");
-await pollCondition(() => countReplicaLinks() === 2 * linkCountPerThread, 10_000);
+const hasAllLinks = await pollCondition(() => countReplicaLinks() === 2 * REPLICA_COUNT, 10_000);
 const metrics = await (await fetch(`http://${metricsAddress}/metrics`)).text();
 const reportedThreadCount = Number(metrics.match(/^\S*gateway_threads (\d+)/m)[1]);
-expectEqual("the threads with links to the log, and those reported", [countReplicaLinks() / linkCountPerThread, reportedThreadCount], [2, 2]);
+expectEqual("whether two threads have links to the log, and the reported thread count", [hasAllLinks, reportedThreadCount], [true, 2]);

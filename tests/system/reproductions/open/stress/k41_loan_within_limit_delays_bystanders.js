@@ -1,5 +1,6 @@
 // On servers that run for a fifteenth of the time, a script's read of a distant group with 64,000 items, which is within the limit
 // of a loan, makes another player of the reader's district wait over 5 s. In --control the reader needs no loan.
+// Needs an idle machine.
 import { Cluster, IS_CONTROL, awaitResultCode, callAction, expectAtMost, sleep, teleportPlayer } from "../../harness/index.js";
 import { trackInputDelay } from "../../harness/measurements.js";
 

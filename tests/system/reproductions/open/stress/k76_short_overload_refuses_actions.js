@@ -1,5 +1,6 @@
 // 40 players send actions within their rate, which take the node about 4 s in total and so could all have their effect within
 // 5 s. Those that have waited 2.5 s end as `rate_limited` instead. --control sends about 1.5 s of work.
+// Needs an idle machine.
 import { Cluster, IS_CONTROL, awaitResultCode, callAction, expectEqual } from "../../harness/index.js";
 
 const cluster = await Cluster.start({ script: `
