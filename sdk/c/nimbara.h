@@ -1,8 +1,8 @@
 /* The C interface of the client, for game engines. docs/guides/c-client.md is the manual.
  *
  * No function blocks. One thread at a time may use a client. Lengths are in meters, and headings in
- * radians, counterclockwise from east. Strings are UTF-8. Structured values are the JSON mapping of
- * the Protobuf messages, with the schema's field names. */
+ * radians, counterclockwise from east. Strings are UTF-8, with U+FFFD for U+0000. Structured values
+ * are the JSON mapping of the Protobuf messages, with the schema's field names. */
 #ifndef NIMBARA_H
 #define NIMBARA_H
 

@@ -3,12 +3,15 @@
 #include <fmt/format.h>
 #include <google/protobuf/util/json_util.h>
 
+#include <boost/algorithm/string/replace.hpp>
 #include <numbers>
 
 #include "protocol/content.pb.h"
 
 namespace nimbara::sdk {
 namespace {
+
+constexpr Duration max_format_duration = 100ms;
 
 std::string format_json(const google::protobuf::Message& message) {
   google::protobuf::util::JsonPrintOptions options;
@@ -48,11 +51,26 @@ std::vector<std::string_view> ItemFormatter::format_items(const std::vector<Held
 }
 
 void UpdateCollector::begin_update() {
+  if (!unformatted_states_.empty()) return;
   events_.clear();
   strings_.clear();
 }
 
+bool UpdateCollector::format_states() {
+  const Instant deadline = Instant::clock::now() + max_format_duration;
+  for (; !unformatted_states_.empty(); unformatted_states_.pop_front()) {
+    if (Instant::clock::now() >= deadline) return false;
+    const auto& [index, details] = unformatted_states_.front();
+    events_[index].text = strings_.emplace_back(format_json(details->public_state)).c_str();
+  }
+  return true;
+}
+
 const nimbara_update& UpdateCollector::finish_update() {
+  if (!format_states()) {
+    update_.event_count = 0;
+    return update_;
+  }
   if (std::exchange(is_view_stale_, false)) {
     objects_.clear();
     velocities_.clear();
@@ -85,8 +103,9 @@ void UpdateCollector::handle_frame(const ViewFrame& frame) {
   }
   for (const ObjectUpdate& update : frame.updates) {
     if (!update.has_new_details) continue;
-    add_event({.type = NIMBARA_EVENT_OBJECT_STATE, .object = to_number(update.id)},
-              format_json(client_->get_view()[update.view_index].details->public_state));
+    unformatted_states_.emplace_back(events_.size(),
+                                     client_->get_view()[update.view_index].details);
+    add_event({.type = NIMBARA_EVENT_OBJECT_STATE, .object = to_number(update.id)});
   }
 }
 
@@ -166,9 +185,14 @@ void UpdateCollector::handle_connection_event(const ConnectionEvent& event) {
 
 void UpdateCollector::add_event(nimbara_event event, std::string text, std::string name,
                                 std::string channel) {
-  event.text = strings_.emplace_back(std::move(text)).c_str();
-  event.name = strings_.emplace_back(std::move(name)).c_str();
-  event.channel = strings_.emplace_back(std::move(channel)).c_str();
+  // U+0000 would end a C string, whose first part could be the name of another event.
+  const auto store_string = [&](std::string& string) {
+    boost::replace_all(string, std::string(1, '\0'), "\uFFFD");
+    return strings_.emplace_back(std::move(string)).c_str();
+  };
+  event.text = store_string(text);
+  event.name = store_string(name);
+  event.channel = store_string(channel);
   events_.push_back(event);
 }
 

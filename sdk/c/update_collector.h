@@ -26,6 +26,8 @@ class UpdateCollector final : public ClientObserver {
   void set_client(const Client& client) { client_ = &client; }
   // Invalidates the previous update.
   void begin_update();
+  // If the states of a large view need more time than one poll has, it returns the previous update
+  // without events, and a later one has them all.
   [[nodiscard]] const nimbara_update& finish_update();
 
   void handle_frame(const ViewFrame& frame) override;
@@ -44,11 +46,15 @@ class UpdateCollector final : public ClientObserver {
  private:
   void add_event(nimbara_event event, std::string text = {}, std::string name = {},
                  std::string channel = {});
+  // Returns whether every event has its text.
+  bool format_states();
 
   const Client* client_ = nullptr;
   bool is_view_stale_ = false;
   std::vector<nimbara_event> events_;
   std::deque<std::string> strings_;  // The storage of events_.
+  // The indexes of the events that lack their text, with their objects' states.
+  std::deque<std::pair<std::size_t, std::shared_ptr<const ObjectDetails>>> unformatted_states_;
   std::vector<nimbara_object> objects_;
   std::vector<nimbara_velocity> velocities_;
   ItemFormatter inventory_formatter_;

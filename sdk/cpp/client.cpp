@@ -113,6 +113,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
   std::uint64_t send_new_move(proto::ToGateway::Move move) {
     check_login();
     move.set_sequence(++move_sequence_);
+    if (!move.keeps_heading()) heading_sequence_ = move_sequence_;
     if (posture_) *move.mutable_posture() = to_proto(*posture_);
     move.set_jump_sequence(jump_sequence_ > private_state_.last_move_sequence ? jump_sequence_ : 0);
     latest_move_.resize(move.ByteSizeLong());
@@ -262,6 +263,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
     const bool has_definition_changed = apply_definition(frame);
     const bool have_world_fields_changed = world_fields_.apply_frame(frame);
     const bool has_inspection_changed = apply_private_state_and_inspection(frame);
+    const std::uint64_t inspection_request = inspection_request_;  // An observer may replace it.
     if (interpolator_.has_tracks()) {
       interpolator_.apply_changes(changes.removals, changes.updates, environment_.get_time(),
                                   get_update_timing());
@@ -282,6 +284,8 @@ class Client::Session final : private sdk::GatewayPair::Listener {
     }
     if (has_definition_changed) observer_.handle_definition(definition_);
     if (have_world_fields_changed) observer_.handle_world_fields(world_fields_.get_table());
+    // It precedes handle_frame, which may report the body's pose.
+    if (is_corrected) observer_.handle_correction(private_state_.pose);
     positions_.clear();
     for (const proto::ShardPosition& position : frame.positions()) {
       positions_.push_back({ShardId{position.shard()}, LogIndex{position.index()}});
@@ -289,9 +293,9 @@ class Client::Session final : private sdk::GatewayPair::Listener {
     observer_.handle_frame({LogIndex{frame.index()}, Slot{frame.slot()}, frame.has_welcome(),
                             changes.removals, changes.updates, positions_,
                             changes.discarded_objects});
-    if (is_corrected) observer_.handle_correction(private_state_.pose);
     if (frame.has_private_change()) observer_.handle_private_state(private_state_);
-    if (has_inspection_changed) observer_.handle_inspection(inspection_);
+    if (has_inspection_changed && inspection_request == inspection_request_)
+      observer_.handle_inspection(inspection_);
     if (frame.has_event_gap()) observer_.handle_event_gap();
     for (const auto& event : frame.events()) observer_.handle_game_event(make_game_event(event));
     for (const proto::ActionResult& result : dropped_results) observer_.handle_result(result);
@@ -374,19 +378,15 @@ class Client::Session final : private sdk::GatewayPair::Listener {
   // Returns whether the inspection changed.
   bool apply_private_state_and_inspection(const proto::Frame& frame) {
     if (!frame.has_inspection_change() &&
-        !(frame.has_private_change() && inspection_.is_accessible)) {
+        !((frame.has_private_change() || frame.has_welcome()) && inspection_.is_accessible)) {
       apply_private_state(frame);
       return false;
     }
-    const auto former_inventory = list_units(private_state_.inventory);
     const auto former_contents = list_units(inspection_.contents);
     const bool was_complete = inspection_.is_complete;
     apply_private_state(frame);
     // The contents are still those from the former gateway.
-    if (is_inspection_pending_ && inspection_.is_accessible &&
-        list_units(private_state_.inventory) != former_inventory) {
-      inspection_.is_complete = false;
-    }
+    if (is_inspection_pending_ && inspection_.is_accessible) inspection_.is_complete = false;
     insert_items(std::move(hidden_items_), inspection_.contents);
     const bool is_answer = apply_inspection(frame);
     hidden_items_ = extract_items(private_state_.inventory, inspection_.contents);
@@ -448,6 +448,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
   bool has_unsent_move_ = false;
   std::uint64_t move_sequence_ = 0;
   std::uint64_t jump_sequence_ = 0;  // The sequence of the latest move that has requested a jump.
+  std::uint64_t heading_sequence_ = 0;  // That of the latest move with a heading.
   // A serialized Move, or empty. A Protobuf object would keep heap blocks until the next move,
   // which would free them with a cache miss each.
   boost::container::small_vector<std::uint8_t, 64> latest_move_;
@@ -482,6 +483,9 @@ std::uint64_t Client::send_jump() {
   proto::ToGateway::Move move;
   move.ParseFromArray(session_->latest_move_.data(),
                       static_cast<int>(session_->latest_move_.size()));
+  // The latest move's heading may precede a teleport, but an unsaved one must not be lost.
+  move.set_keeps_heading(session_->heading_sequence_ <=
+                         session_->private_state_.last_move_sequence);
   session_->jump_sequence_ = session_->move_sequence_ + 1;
   return session_->send_new_move(std::move(move));
 }

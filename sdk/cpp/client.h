@@ -44,6 +44,7 @@ class ClientObserver {
   // Likewise for the world fields, if the world has any.
   virtual void handle_world_fields(const proto::Value::Table& /*fields*/) {}
   // The server has not followed report_pose. The game must move its body to the saved `pose`.
+  // It precedes that frame's handle_frame.
   virtual void handle_correction(const Pose& /*pose*/) {}
   // Once for each action of this client or its backlog, in sequence order.
   virtual void handle_result(const proto::ActionResult& /*result*/) {}

@@ -36,6 +36,18 @@ std::optional<double> intersect_capsule(Vector3 direction, Vector3 feet, double 
   return factor;
 }
 
+std::vector<ObjectId> collect_own_group(const Client& client) {
+  std::vector<ObjectId> ids{client.get_character()};
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    const ViewObject* member = client.find_object(ids[index]);
+    if (member == nullptr) continue;
+    for (const ObjectId link : member->details->links) {
+      if (std::ranges::count(ids, link) == 0) ids.push_back(link);
+    }
+  }
+  return ids;
+}
+
 }  // namespace
 
 proto::Action make_shot(const Client& client, ObjectId weapon, Vector3 origin, Vector3 direction) {
@@ -44,16 +56,12 @@ proto::Action make_shot(const Client& client, ObjectId weapon, Vector3 origin, V
   proto::Aim& aim = *action.mutable_attack()->mutable_aim();
   *aim.mutable_origin() = to_proto(origin);
   *aim.mutable_direction() = to_proto(direction);
+  if (client.find_object(client.get_character()) == nullptr) return action;
   // The riders of one vehicle, or a carrier and its captive, share a position.
-  const auto get_carrier = [](const ViewObject& object) {
-    const ObjectId parent{object.details->public_state.parent()};
-    return parent == ObjectId{} ? object.id : parent;
-  };
-  const ViewObject* character = client.find_object(client.get_character());
-  if (character == nullptr) return action;
+  const std::vector<ObjectId> own_group = collect_own_group(client);
   double nearest_factor = HUGE_VAL;
   for (const ViewObject& object : client.get_view()) {
-    if (!can_be_hit(object) || get_carrier(object) == get_carrier(*character)) continue;
+    if (!can_be_hit(object) || std::ranges::count(own_group, object.id) > 0) continue;
     const Vector3 feet = client.get_displayed_pose(object.id).value_or(DisplayedPose{}).position;
     const auto factor = intersect_capsule(
         direction, feet - origin,

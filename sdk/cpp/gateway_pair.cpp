@@ -109,7 +109,7 @@ Instant GatewayPair::poll() {
   const bool needs_standby =
       proof_ && !standby_ && chooser_.has_alternative(get_advertised_active_address());
   if (is_closed_ || (active_ && !needs_standby)) return deadline;
-  if (!tokens_.poll_token()) return std::min(deadline, now + token_poll_interval);
+  if (!tokens_.poll_token(now)) return std::min(deadline, now + token_poll_interval);
   if (is_closed_) return deadline;
   if (now >= redials_.get_dial_time()) dial_connection();
   return std::min(deadline, redials_.get_dial_time());
@@ -183,6 +183,7 @@ void GatewayPair::handle_active_message(GatewayConnection& active, std::string_v
         chooser_.get_configured_spelling(message.advice().sender_address()));
     handle_advice(message.advice());
   } else if (message.has_heartbeat() && !proof_) {
+    tokens_.record_acceptance();
     active.send_ping(shard_);  // A login that replaces another one waits for an acknowledgement.
     if (message.heartbeat().has_queue()) handle_queue_status(message.heartbeat().queue());
     handle_awaited_character(ObjectId{message.heartbeat().awaited_character()});
@@ -261,7 +262,6 @@ void GatewayPair::handle_advice(const proto::FromGateway::Advice& advice) {
 
 void GatewayPair::handle_queue_status(const proto::QueueStatus& status) {
   const auto previous = std::exchange(queue_status_, std::make_unique<proto::QueueStatus>(status));
-  tokens_.record_acceptance();
   redials_.record_welcome();
   if (status.position() != 0 && (!previous || previous->position() != status.position() ||
                                  previous->length() != status.length())) {
@@ -279,7 +279,9 @@ void GatewayPair::handle_awaited_character(ObjectId character) {
 }
 
 void GatewayPair::handle_close(const Close& close) {
-  const bool is_renewing = close.reason() == Close::REASON_TOKEN_REJECTED && tokens_.renew_token();
+  const bool is_renewing =
+      close.reason() == Close::REASON_TOKEN_REJECTED && !close.is_final() &&
+      (proof_ ? tokens_.renew_session_token(environment_.get_time()) : tokens_.renew_token());
   if (close.reason() != Close::REASON_UNAVAILABLE && !is_renewing) {
     listener_.end_session(to_end_reason(close.reason()), close.detail());
   } else if (active_) {

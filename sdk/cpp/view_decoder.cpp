@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "core/thread_scratch.h"
+
 namespace nimbara::sdk {
 namespace {
 
@@ -173,10 +175,8 @@ bool ViewDecoder::apply_edit(ElementEdit edit, ElementAddress address, VarintRea
 bool ViewDecoder::apply_packed_rows(std::uint32_t tile_number, std::uint32_t element_count,
                                     VarintReader& reader, ViewChanges& changes) {
   // Shared by the clients of a thread, so that they stay in the cache.
-  thread_local std::vector<std::uint32_t> shared_elements;
-  thread_local std::vector<RowFields> shared_rows;
-  std::vector<std::uint32_t>& elements = shared_elements;
-  std::vector<RowFields>& rows = shared_rows;
+  auto& elements = get_thread_scratch<std::vector<std::uint32_t>, ViewDecoder>();
+  auto& rows = get_thread_scratch<std::vector<RowFields>, ViewDecoder>();
   elements.clear();
   rows.clear();
   for (std::uint32_t first = 0; reader.get_remaining_byte_count() > 0;
@@ -199,8 +199,8 @@ bool ViewDecoder::apply_packed_rows(std::uint32_t tile_number, std::uint32_t ele
 bool ViewDecoder::apply_near_rows(std::uint32_t tile_number, VarintReader& reader,
                                   ViewChanges& changes) {
   // Shared by the clients of a thread, so that they stay in the cache.
-  thread_local std::vector<std::uint32_t> elements;
-  thread_local std::vector<Row> rows;
+  auto& elements = get_thread_scratch<std::vector<std::uint32_t>, ViewDecoder>();
+  auto& rows = get_thread_scratch<std::vector<Row>, ViewDecoder>();
   elements.clear();
   rows.clear();
   while (reader.get_remaining_byte_count() > 0) {

@@ -3,6 +3,7 @@
 #include <array>
 #include <boost/container_hash/hash.hpp>
 
+#include "core/thread_scratch.h"
 #include "protocol/codec/state_patch.h"
 
 namespace nimbara::sdk {
@@ -28,7 +29,7 @@ struct DetailsValue {
 
 // The log treats the public state as opaque, so one that does not parse is shown as empty.
 DetailsPointer intern_details(const DetailsValue& value) {
-  thread_local std::vector<CacheSet> cache(cache_set_count);
+  auto& cache = get_thread_scratch<std::array<CacheSet, cache_set_count>, ViewRecord>();
   std::size_t hash = std::hash<std::string_view>()(value.public_state);
   boost::hash_range(hash, value.links.begin(), value.links.end());
   CacheSet& entries = cache[hash % cache_set_count];
@@ -54,7 +55,7 @@ DetailsPointer intern_details(const DetailsValue& value) {
 
 DetailsPointer apply_details(std::string_view public_state, const Row& row,
                              const DetailsPointer& likely_details) {
-  thread_local DetailsValue value;
+  auto& value = get_thread_scratch<DetailsValue, ViewRecord>();
   value.links.clear();
   VarintReader links(row.links);
   while (links.get_remaining_byte_count() > 0) value.links.push_back(ObjectId{links.read_varint()});

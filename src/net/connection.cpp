@@ -4,6 +4,7 @@
 
 #include <boost/asio/connect.hpp>
 
+#include "net/connection_race.h"
 #include "net/host_resolver.h"
 
 namespace nimbara::net {
@@ -54,7 +55,7 @@ Connection::Connection(const ConnectionSetup& setup, const TcpLimits& limits)
 
 void Connection::dial(const Address& address) {
   start_timeout(setup_.handshake_timeout);
-  const auto connect_handler = [this, address](const ErrorCode& error, const auto&...) {
+  const auto connect_handler = [this, address](const ErrorCode& error) {
     handle_tcp_connect(error, &address);
   };
   ErrorCode parse_error;
@@ -71,7 +72,14 @@ void Connection::dial(const Address& address) {
         endpoints.reserve(results.size());
         for (const asio::ip::address& result : results)
           endpoints.emplace_back(result, address.port);
-        asio::async_connect(socket_, endpoints, make_handler(connect_handler));
+        const auto race = std::make_shared<ConnectionRace>(
+            setup_.executor, std::move(endpoints),
+            make_handler([this, connect_handler](const ErrorCode& connect_error, Socket& socket) {
+              socket_ = std::move(socket);
+              connect_handler(connect_error);
+            }));
+        race_ = race;
+        race->start_attempt();
       }));
 }
 
@@ -135,6 +143,7 @@ void Connection::release_socket() {
   if (std::exchange(state_, State::closed) == State::closed) return;
   --*setup_.open_connection_count;
   timer_.cancel();
+  if (const auto race = race_.lock()) race->cancel_attempts();
   release_transport();
   ErrorCode ignored_error;
   socket_.close(ignored_error);

@@ -13,6 +13,7 @@
 
 namespace nimbara::net {
 
+class ConnectionRace;
 class DownloadServer;
 class HandshakePool;
 class PlayerWriterPool;
@@ -127,6 +128,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Role peer_role_ = Role::player;
   TcpLimits limits_;
   Timer timer_;
+  std::weak_ptr<ConnectionRace> race_;
 };
 
 // Messages with a 4-byte big-endian length prefix, over mutually authenticated TLS.

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "core/limits.h"
+#include "core/thread_scratch.h"
 #include "net/connection.h"
 #include "net/player_writer_pool.h"
 #include "net/socket_poller.h"
@@ -164,7 +165,7 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
 
   void decrypt_input(std::string_view records) {
     if (state_ != State::established) return;
-    thread_local boost::beast::flat_buffer plaintext;
+    auto& plaintext = get_thread_scratch<boost::beast::flat_buffer, Connection>();
     plaintext.clear();
     const std::string error = stream_->decrypt(records, plaintext);
     decode_input({static_cast<char*>(plaintext.data().data()), plaintext.size()});

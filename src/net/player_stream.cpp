@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "core/thread_scratch.h"
+
 namespace nimbara::net {
 
 void PlayerStream::prefetch_state() const {
@@ -67,8 +69,8 @@ void PlayerStream::detach_socket() {
 }
 
 std::string_view PlayerStream::take_wire_bytes() {
-  thread_local std::string frames;
-  thread_local boost::beast::flat_buffer records;
+  auto& frames = get_thread_scratch<std::string, PlayerStream>();
+  auto& records = get_thread_scratch<boost::beast::flat_buffer, PlayerStream>();
   frames.clear();
   for (auto& [opcode, masking_key, payload] : frames_) {
     std::string frame = encode_frame(opcode, std::move(payload), masking_key);

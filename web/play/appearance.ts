@@ -1,5 +1,5 @@
 // Names, colors and texts, derived from the objects.
-import type { ActionResult, Details, ObjectId, Value } from "@nimbara/client";
+import type { ActionResult, Details, Integer, ObjectId, Value } from "@nimbara/client";
 
 export const OWN_COLOR = "#ffd166";
 
@@ -35,7 +35,7 @@ export function getName(object: Details & { id: ObjectId }): string {
   return name.charAt(0).toUpperCase() + name.slice(1);
 }
 
-export function formatCash(amount: number): string {
+export function formatCash(amount: Integer | bigint): string {
   return `$${amount.toLocaleString("en-US")}`;
 }
 

@@ -1,5 +1,5 @@
 // The trade offers that the player has received.
-import { type Client, type OfferedItem, type TradeOffer } from "@nimbara/client";
+import { type Client, type Integer, type OfferedItem, type TradeOffer } from "@nimbara/client";
 import type { ActionSender } from "./action_sender.js";
 import { describeFields, formatCash, getName } from "./appearance.js";
 import { createButton, createElement, getElement, showToast, updateChildren } from "./dom.js";
@@ -29,7 +29,7 @@ function describeItem(item: OfferedItem): string {
   return details.length > 0 ? `${units} (${details.join(", ")})` : units;
 }
 
-function describeSide(item: string | undefined, cash: number): string {
+function describeSide(item: string | undefined, cash: Integer): string {
   return [item, cash && formatCash(cash)].filter(Boolean).join(" and ") || "nothing";
 }
 

@@ -70,8 +70,8 @@ function announceChanges(previous: PrivateState, current: PrivateState): void {
   const parts = [...changes]
     .filter(([, change]) => change !== 0)
     .map(([name, change]) => `${formatSign(change)}${Math.abs(change)} ${name}`);
-  const cash = current.balance - previous.balance;
-  if (cash !== 0) parts.push(formatSign(cash) + formatCash(Math.abs(cash)));
+  const cash = BigInt(current.balance.valueOf()) - BigInt(previous.balance.valueOf());
+  if (cash !== 0n) parts.push(formatSign(Number(cash)) + formatCash(cash < 0n ? -cash : cash));
   if (parts.length > 0) showToast(parts.join(", "), "good");
 }
 

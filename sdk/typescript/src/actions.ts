@@ -4,7 +4,7 @@ import { encodeLocation, type LocationInput } from "./geometry.js";
 import { findTerms } from "./item_terms.js";
 import type { Item } from "./objects.js";
 import type { TradeOffer } from "./private_state.js";
-import { encodeValue, type ObjectId, type Value } from "./values.js";
+import { encodeValue, type Integer, type ObjectId, type Value } from "./values.js";
 import type { World } from "./world.js";
 
 /** An id, or a WorldObject or an Item. */
@@ -15,7 +15,7 @@ export interface Goods {
   item?: Reference;
   /** Units of `item`; 1 by default. */
   quantity?: number;
-  cash?: number;
+  cash?: Integer;
 }
 
 type Type = NonNullable<ActionMessage["type"]>;
@@ -87,10 +87,10 @@ export function createActions(
       const value = {
         offeredItem: offer.item,
         offeredQuantity: offer.item && offer.quantity,
-        offeredCash: BigInt(offered.cash ?? 0),
+        offeredCash: BigInt(offered.cash?.valueOf() ?? 0),
         requestedItem: request.item,
         requestedQuantity: request.item && request.quantity,
-        requestedCash: BigInt(requested.cash ?? 0),
+        requestedCash: BigInt(requested.cash?.valueOf() ?? 0),
       };
       return send({ case: "offerTrade", value }, partner);
     },

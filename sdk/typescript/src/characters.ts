@@ -4,7 +4,7 @@ import { type ConnectionOptions, GatewayPair } from "./gateway_pair.js";
 import { parseState } from "./objects.js";
 import * as proto from "./protocol.js";
 import { SessionEndedError } from "./session_end.js";
-import { configureTextDecoding, decodeFields, type Fields, type ObjectId } from "./values.js";
+import { configureTextDecoding, decodeFields, decodeInteger, type Fields, type Integer, type ObjectId } from "./values.js";
 
 export interface CharacterSummary {
   id: ObjectId;
@@ -13,7 +13,7 @@ export interface CharacterSummary {
   name: string;
   /** The custom public fields that differ from their defaults. */
   fields: Fields;
-  balance: number;
+  balance: Integer;
   isOnline: boolean;
   /** Its district did not answer, so only id and number are known. */
   isUnavailable: boolean;
@@ -29,7 +29,7 @@ const REQUEST_TIMEOUT_MS = 30_000;
 function decodeCharacter(entry: proto.CharacterList_Character): CharacterSummary {
   const { id, number, isOnline, isUnavailable } = entry;
   const { name, fields } = parseState(proto.PublicStateSchema, entry.publicState);
-  return { id, number, name, fields: decodeFields(fields), balance: Number(entry.balance), isOnline, isUnavailable };
+  return { id, number, name, fields: decodeFields(fields), balance: decodeInteger(entry.balance), isOnline, isUnavailable };
 }
 
 // The request is repeated through other gateways until one answers.

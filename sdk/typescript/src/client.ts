@@ -78,6 +78,7 @@ export interface ClientEvents {
 }
 
 const LOGOUT_TIMEOUT_MS = 5000;
+const MAX_TIMER_DELAY_MS = 2 ** 31 - 1; // A longer timer fires at once.
 const FIRST_FRAME_POLL_INTERVAL_MS = 100;
 
 /** Logs in from its construction on. Inputs, `self` and `world` are valid once `ready` resolves. */
@@ -122,7 +123,7 @@ export class Client extends Emitter<ClientEvents> {
     const addresses = options.gateways;
     this.#firstGateway = addresses[0] ?? "";
     const timeoutDetail = `no gateway of ${addresses.join(", ")} completed the login in ${loginTimeoutMs} ms`;
-    const startLoginTimer = () => setTimeout(() => this.#expireLogin(timeoutDetail), loginTimeoutMs);
+    const startLoginTimer = () => setTimeout(() => this.#expireLogin(timeoutDetail), Math.min(loginTimeoutMs, MAX_TIMER_DELAY_MS));
     let lastPosition: QueuePosition | undefined;
     this.#queue = new ActionQueue(this.#sendRequest, options.backlog);
     this.#gateways = new GatewayPair(

@@ -41,12 +41,13 @@ function intersectCapsule(origin: Vector3, { x, y, z }: Vector3, position: Vecto
 
 function findTarget(scene: Scene, origin: Vector3, direction: Vector3): WorldObject | undefined {
   // The riders of one vehicle, or a carrier and its captive, share a position.
-  const ownCarrier = scene.self.parent ?? scene.self.id;
+  const ownGroup = new Set([scene.self.id]);
+  for (const id of ownGroup) scene.objects.get(id)?.links.forEach((link) => ownGroup.add(link));
   let target;
   let targetDistance = Infinity;
   for (const object of scene.objects.values()) {
     const radius = RADII[object.kind];
-    if (radius === undefined || object.health === 0 || (object.parent ?? object.id) === ownCarrier) continue;
+    if (radius === undefined || object.health === 0 || ownGroup.has(object.id)) continue;
     const distance = intersectCapsule(origin, direction, scene.getPose(object), radius);
     if (distance < targetDistance) [target, targetDistance] = [object, distance];
   }

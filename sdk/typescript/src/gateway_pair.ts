@@ -157,6 +157,7 @@ export class GatewayPair implements SocketListener {
   closeConnections(): void {
     this.#isClosed = true;
     clearTimeout(this.#timer);
+    this.#tokens.cancelRenewal();
     for (const connection of [this.#active, this.#standby, this.#candidate]) connection?.close();
     this.#active = this.#standby = this.#candidate = undefined;
   }
@@ -260,6 +261,7 @@ export class GatewayPair implements SocketListener {
       this.#acceptsRedirect = false;
       if (this.#isRedirected && this.#redials.hasSlowAnswer) this.#chooser.clearAvoidance();
     } else if (message.case === "heartbeat" && !this.#proof) {
+      this.#tokens.recordAcceptance();
       active.sendPing(this.#shard); // A login that replaces another one waits for an acknowledgement.
       if (message.value.queue) this.#handleQueueStatus(message.value.queue);
       this.#handleAwaitedCharacter(message.value.awaitedCharacter, active.address);
@@ -269,7 +271,8 @@ export class GatewayPair implements SocketListener {
       active.openRedundantConnection(this.#makeHello(message.value.key));
     } else if (message.case === "close") {
       const reason = decodeEndReason(message.value.reason);
-      const isRenewing = reason === "token_rejected" && this.#tokens.renewToken();
+      const isRenewing = reason === "token_rejected" && !message.value.isFinal &&
+        (this.#proof ? this.#tokens.renewSessionToken() : this.#tokens.renewToken());
       if (reason && !isRenewing) this.#listener.endSession(reason, message.value.detail);
       else this.#dropConnection(active, message.value.detail);
       return;
@@ -293,7 +296,6 @@ export class GatewayPair implements SocketListener {
 
   #handleQueueStatus(status: proto.QueueStatus): void {
     this.#queueProof = status.proof;
-    this.#tokens.recordAcceptance();
     this.#redials.timeoutCount = 0;
     this.#redials.restartBackoff();
     this.#listener.handleQueueStatus?.(status);

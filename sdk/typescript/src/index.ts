@@ -13,6 +13,6 @@ export type { Details, Item, WorldObject } from "./objects.js";
 export type { Posture } from "./posture.js";
 export type { Inspection, OfferedItem, PrivateState, TradeOffer, TradeSide } from "./private_state.js";
 export { SessionEndedError, type SessionEndReason } from "./session_end.js";
-export { type Fields, type LargeInteger, makeLargeInteger, type ObjectId, type Value } from "./values.js";
+export { type Fields, type Integer, type LargeInteger, makeLargeInteger, type ObjectId, type Value } from "./values.js";
 export type { WebSocketConstructor, WebSocketLike } from "./web_socket.js";
 export type { Building, Kind, ObjectType, World, Zone } from "./world.js";

@@ -3,19 +3,19 @@ import type { Request } from "./gateway_connection.js";
 import { ItemList } from "./item_list.js";
 import { decodeControllerFields, decodeDetails, type Item, parseState } from "./objects.js";
 import * as proto from "./protocol.js";
-import type { Fields, ObjectId } from "./values.js";
+import { decodeInteger, type Fields, type Integer, type ObjectId } from "./values.js";
 import { CHARACTER_TYPE_NAME, type World } from "./world.js";
 
 export interface TradeSide {
   item: ObjectId | undefined;
   quantity: number;
-  cash: number;
+  cash: Integer;
 }
 
 /** The units that an acceptance brings, with their public state. */
 export interface OfferedItem extends Item {
   /** Cash inside the item. */
-  readonly balance: number;
+  readonly balance: Integer;
   readonly contents: readonly OfferedItem[];
 }
 
@@ -29,7 +29,7 @@ export interface TradeOffer {
 
 /** Immutable: each change makes a new one. */
 export interface PrivateState {
-  balance: number;
+  balance: Integer;
   /** In ascending order of ids. */
   inventory: readonly Item[];
   /** False while the rest of an inventory of more than 768 KiB is on its way. */
@@ -46,7 +46,7 @@ export interface Inspection {
   isAccessible: boolean;
   /** Omits the items that the inventory has. */
   contents: readonly Item[];
-  /** False while the rest of large contents is on its way, or while they are older than the inventory. */
+  /** False while the rest of large contents is on its way, and after a gateway switch until they are current. */
   isComplete: boolean;
 }
 
@@ -54,7 +54,7 @@ function decodeSide(item = 0n, quantity = 0n, cash = 0n): TradeSide {
   return {
     item: item || undefined,
     quantity: Number(item && (quantity || 1n)),
-    cash: Number(cash),
+    cash: decodeInteger(cash),
   };
 }
 
@@ -63,7 +63,7 @@ function decodeOfferedItem(message: proto.OfferedItem, world: World): OfferedIte
     id: message.id,
     quantity: Number(message.quantity),
     ...decodeDetails("item", message.publicState ?? new Uint8Array(), world),
-    balance: Number(message.balance),
+    balance: decodeInteger(message.balance),
     contents: message.contents.map((item) => decodeOfferedItem(item, world)),
   };
 }
@@ -102,7 +102,7 @@ export class PrivateStateTracker {
     const { balance = 0n, controllerState = new Uint8Array() } = this.#change ?? {};
     const state = parseState(proto.ControllerStateSchema, controllerState);
     this.state = {
-      balance: Number(balance),
+      balance: decodeInteger(balance),
       inventory: this.#inventory.listItems(),
       isInventoryComplete: this.#inventory.isComplete,
       tradeOffers: state.tradeOffers.map((offer) => decodeOffer(offer, world)),
@@ -151,9 +151,9 @@ export class Inspector {
     const previous = this.inspection;
     const hasInventoryChanged = !haveEqualUnits(this.#inventory, inventory);
     this.#inventory = inventory;
-    if (!isAnswer && !((definition ?? hasInventoryChanged) && previous?.isAccessible)) return undefined;
+    if (!isAnswer && !((definition ?? frame.welcome ?? hasInventoryChanged) && previous?.isAccessible)) return undefined;
     // The contents are still those from the former gateway.
-    if (hasInventoryChanged && this.#isResetPending) this.#contents.isComplete = false;
+    if (this.#isResetPending) this.#contents.isComplete = false;
     if (isAnswer && this.#isResetPending) {
       this.#contents = new ItemList(false);
       this.#isResetPending = false;

@@ -6,12 +6,17 @@ export interface Credentials {
   getToken?: () => string | Promise<string>;
 }
 
+const REJECTION_TIMEOUT_MS = 30_000;
+const MAX_REQUEST_DELAY_MS = 1000;
+
 export class TokenSource {
   token: string;
   /** True while getToken runs. */
   isPending = false;
   readonly #getToken: Credentials["getToken"];
   #isRenewed = false; // No gateway has accepted the token since its renewal.
+  #firstRejectionTime?: number; // Since the last acceptance.
+  #timer?: ReturnType<typeof setTimeout>;
 
   /** `handleEnd` follows each call of getToken, with the cause of its failure. */
   constructor(
@@ -26,6 +31,7 @@ export class TokenSource {
 
   recordAcceptance(): void {
     this.#isRenewed = false;
+    this.#firstRejectionTime = undefined;
   }
 
   /** Call it after a rejection. Returns false if another token would not help. */
@@ -35,6 +41,24 @@ export class TokenSource {
     this.#isRenewed = true;
     void this.#fetchToken();
     return true;
+  }
+
+  /**
+   * The same for a session without another connection. It outlasts a rotation of the secret, which
+   * the gateways and the login service adopt at different times.
+   */
+  renewSessionToken(): boolean {
+    if (this.isPending) return true;
+    const now = performance.now();
+    const duration = now - (this.#firstRejectionTime ??= now);
+    if (!this.#getToken || duration >= REJECTION_TIMEOUT_MS) return false;
+    this.isPending = true;
+    this.#timer = setTimeout(() => void this.#fetchToken(), Math.min(duration, MAX_REQUEST_DELAY_MS));
+    return true;
+  }
+
+  cancelRenewal(): void {
+    clearTimeout(this.#timer);
   }
 
   async #fetchToken(): Promise<void> {

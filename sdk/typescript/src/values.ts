@@ -13,6 +13,9 @@ export type ObjectId = bigint;
 // eslint-disable-next-line @typescript-eslint/no-wrapper-object-types
 export type LargeInteger = BigInt & Fields;
 
+/** An amount of money. It is a number below 2^53. */
+export type Integer = number | LargeInteger;
+
 /** A LargeInteger has the type of Fields without members. */
 export type Value = null | boolean | number | string | ObjectId | Value[] | Fields;
 
@@ -44,14 +47,17 @@ export function configureTextDecoding(): void {
   configureTextEncoding({ ...getTextEncoding(), decodeUtf8: (bytes) => decoder.decode(bytes) });
 }
 
+export function decodeInteger(value: bigint): Integer {
+  const number = Number(value);
+  return Number.isSafeInteger(number) ? number : makeLargeInteger(value);
+}
+
 export function decodeValue(value: proto.Value | undefined): Value {
   switch (value?.type.case) {
     case undefined:
       return null;
-    case "integer": {
-      const number = Number(value.type.value);
-      return Number.isSafeInteger(number) ? number : makeLargeInteger(value.type.value);
-    }
+    case "integer":
+      return decodeInteger(value.type.value);
     case "list":
       return value.type.value.elements.map(decodeValue);
     case "table":

@@ -72,11 +72,14 @@ void PlayerChannel::check_queue_limit() {
                    fmt::format("the client has left {} bytes unread", queued_byte_count));
 }
 
-void PlayerChannel::close_connection(CloseMessage::Reason reason, const std::string& detail) {
+void PlayerChannel::close_connection(CloseMessage::Reason reason, const std::string& detail,
+                                     bool is_token_invalid) {
   if (is_closed_) return;
   proto::FromGateway message;
   message.mutable_close()->set_reason(reason);
   message.mutable_close()->set_detail(detail);
+  message.mutable_close()->set_is_final(reason == CloseMessage::REASON_TOKEN_REJECTED &&
+                                        !is_token_invalid);
   if (!is_redundant_) send_bytes(message.SerializeAsString());
   environment_->close(connection_);
   is_closed_ = true;

@@ -32,7 +32,9 @@ class PlayerChannel {
   void send_message(const proto::FromGateway& message);
   // Closes the connection if the client has left too much unread.
   void check_queue_limit();
-  void close_connection(CloseMessage::Reason reason, const std::string& detail);
+  // `is_token_invalid` tells the client that a renewed token may be accepted.
+  void close_connection(CloseMessage::Reason reason, const std::string& detail,
+                        bool is_token_invalid = false);
   // Returns the round trip that `message` completes, if any. Call it before record_receipt.
   [[nodiscard]] std::optional<RoundTripSample> measure_round_trip(const proto::ToGateway& message,
                                                                   Instant now);

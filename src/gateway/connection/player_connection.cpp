@@ -302,7 +302,8 @@ std::optional<TokenClaims> PlayerConnection::authenticate_hello(
         CloseMessage::REASON_UNAVAILABLE,
         error.reason + ", but this gateway can't reach the log, so its secret may be outdated");
   } else {
-    channel_.close_connection(CloseMessage::REASON_TOKEN_REJECTED, error.reason);
+    channel_.close_connection(CloseMessage::REASON_TOKEN_REJECTED, error.reason,
+                              /*is_token_invalid=*/true);
   }
   return std::nullopt;
 }

@@ -1,7 +1,6 @@
 // After the documented rotation of token_secret, a gateway that runs with --credentials accepts tokens of the leaked
 // secret, keeps their sessions, and refuses tokens of the new one.
-// open/user/rotation_ends_renewing_sessions.js shows that a session which renews its token can end too.
-import { Cluster, expectEqual, pollCondition, requireCommand, waitUntil } from "../../harness/index.js";
+import { Cluster, awaitResultCode, expectEqual, pollCondition, requireCommand, waitUntil } from "../../harness/index.js";
 
 const cluster = await Cluster.start({ gatewayCount: 2 });
 await requireCommand("join-token", "lost", cluster.directory, "--gateway");
@@ -22,3 +21,4 @@ for (const gateway of cluster.gateways) {
   const account = `bob-${cluster.gateways.indexOf(gateway)}`;
   expectEqual(`a login at ${gateway} with the new secret`, await logIn(account, cluster.makeToken(account)), "accepted");
 }
+expectEqual("an action of the session that renews its token", await awaitResultCode(player.actions.call("ping"), 15_000), "ok");

@@ -2,6 +2,7 @@
 // promises that a session with `getToken` continues. A client ends its session at the second rejection, so if step 2 follows 3 s
 // later, every session ends. With --simultaneous both steps are at one instant, and sessions still end, because two gateways adopt
 // the secret up to 250 ms apart; it rotates up to 10 times. --control has one gateway and simultaneous steps.
+// Variants: --simultaneous
 import { createHmac, randomBytes } from "node:crypto";
 import fs from "node:fs";
 import { Cluster, IS_CONTROL, awaitResultCode, expectEqual, hasOption, sleep, waitUntil } from "../../harness/index.js";
