@@ -21,7 +21,13 @@ std::set<std::string> to_set(const google::protobuf::RepeatedPtrField<std::strin
 void DefinitionSync::handle_report(ConnectionId connection, ShardId shard,
                                    const proto::DefinitionReport& report) {
   const proto::WorldDefinition& definition = *authority_.get_metadata().definition;
-  if (ShardId{definition.shard()} != directory_shard) return;
+  if (ShardId{definition.shard()} != directory_shard) {
+    if (shard == directory_shard && report.version() > definition.version() &&
+        !report.replica_addresses().empty() && !links_.request_link(directory_shard)) {
+      links_.install_directory_addresses(report.replica_addresses());
+    }
+    return;
+  }
   save_addresses(shard, report);
   if (report.version() < definition.version()) return send_definition(connection, shard);
   unanswered_reports_[shard] = connection;
@@ -81,6 +87,8 @@ Instant DefinitionSync::send_due_report(Instant now) {
   }
   if (ShardId{definition.shard()} == directory_shard) {
     save_addresses(directory_shard, report);
+    for (std::uint32_t shard = 1; shard < get_shard_count(definition); ++shard)
+      links_.send(ShardId{shard}, message);
   } else {
     links_.send(directory_shard, std::move(message));
   }

@@ -10,7 +10,8 @@ namespace nimbara::shard {
 // Each leader reports its members and its definition's version to shard 0, which saves changed
 // addresses as a new version, and answers as soon as it has a newer definition. The
 // other shard refuses a definition that lacks a part of its own type history, and copies
-// the chunks of its levels first.
+// the chunks of its levels first. Shard 0 reports its own members, for a shard that has missed
+// their move.
 class DefinitionSync {
  public:
   DefinitionSync(const Authority& authority, const RecordLog& log, ShardLinks& links,

@@ -147,6 +147,13 @@ std::vector<ShardId> ShardLinks::collect_silent_shards() const {
   return shards;
 }
 
+void ShardLinks::install_directory_addresses(
+    const google::protobuf::RepeatedPtrField<std::string>& addresses) {
+  proto::WorldDefinition layout = pool_.get_layout();
+  *layout.mutable_districts(0)->mutable_replica_addresses() = addresses;
+  pool_.install_layout(layout);
+}
+
 Instant ShardLinks::poll() {
   const Instant now = environment_.get_time();
   if (now >= next_check_time_) check_links(now);

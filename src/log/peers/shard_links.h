@@ -61,6 +61,9 @@ class ShardLinks {
   [[nodiscard]] std::vector<ShardId> collect_linked_shards() const;
 
   void handle_definition_change() { pool_.install_layout(*authority_.get_metadata().definition); }
+  // Dials shard 0 at `addresses` until the next change of the definition.
+  void install_directory_addresses(
+      const google::protobuf::RepeatedPtrField<std::string>& addresses);
   [[nodiscard]] Instant poll();
   void close_links() {
     pool_.close_links();

@@ -1,6 +1,8 @@
 #include "operations/backup/backup_file.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <unistd.h>
 #include <zstd.h>
 
 #include "core/limits.h"
@@ -206,8 +208,10 @@ std::unique_ptr<storage::File> BackupReader::open_file() const {
   try {
     return file_system_->open_file(path_, storage::OpenMode::read);
   } catch (const storage::IoError& error) {
-    if (std::filesystem::exists(path_)) throw;
-    throw RemovedFileError(error.what());
+    if (!std::filesystem::exists(path_)) throw RemovedFileError(error.what());
+    // Other causes, such as a lack of descriptors, say nothing about this file.
+    if (::faccessat(AT_FDCWD, path_.c_str(), R_OK, AT_EACCESS) == 0) throw;
+    throw DamagedFileError(error.what(), path_);
   }
 }
 

@@ -4,6 +4,17 @@
 #include "protocol/codec/accounts.h"
 
 namespace nimbara::console {
+namespace {
+
+// The suffix is the random one of database.cpp. Other tools may use the prefix too.
+bool is_database_account_key(std::string_view key) {
+  constexpr std::size_t digit_count = 12;
+  const std::string_view suffix = key.substr(make_account_key(console_account_prefix).size());
+  return suffix.size() == digit_count &&
+         suffix.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+}
+
+}  // namespace
 
 // A console registers its service character only to send an action, so the action sequence is at
 // least 1, also while the copy of that character's shard is outdated.
@@ -19,7 +30,7 @@ void detect_former_databases(const Backend& backend) {
                                                    unlimited_count, unlimited_count)) {
       if (keys.get_key(actor) == own_key) {
         own_actor = actor;
-      } else {
+      } else if (is_database_account_key(keys.get_key(actor))) {
         last_sequences[actor] = std::max<std::uint64_t>(state.get_last_action_sequence(actor), 1);
       }
     }

@@ -65,6 +65,7 @@ class InputProcessor {
     ObjectId target{};
     std::uint64_t request_number = 0;  // Counts the requests for `target`; 0 before the first.
     Instant next_request_time;
+    std::optional<proto::TargetReply> deferred_reply;  // It has arrived while the actor was locked.
     Pose actor_pose;
     double actor_path_length = 0;    // In quanta, since the start of the wait.
     bool needs_exact_range = false;  // A reply could not tell whether the target is in range.

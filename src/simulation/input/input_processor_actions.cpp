@@ -63,6 +63,8 @@ bool InputProcessor::handle_target_reply(const proto::TargetReply& reply) {
       reply.request_number() != wait->second.request_number) {
     return false;
   }
+  // The next loan may follow each restore at once, so no later reply would find it unlocked.
+  if (writer_.is_locked(writer_.get_store().get(id))) wait->second.deferred_reply = reply;
   run_actions(id, controllers_.at(id), &reply, /*is_admitted=*/true);
   return true;
 }
@@ -121,7 +123,14 @@ std::optional<proto::Input> InputProcessor::resume_character(ObjectId id) {
   if (const auto copy = std::exchange(entry->second.deferred_user_copy, {}))
     change_login(id, entry->second, *copy);
   wait_tracker_.erase_later_waits(id);
-  run_actions(id, entry->second, nullptr, /*is_admitted=*/true);
+  std::optional<proto::TargetReply> reply;
+  if (const auto wait = waits_.find(id); wait != waits_.end()) {
+    reply = std::exchange(wait->second.deferred_reply, {});
+    if (reply && reply->request_number() != wait->second.request_number) reply.reset();
+    // A request without a pin can be repeated only between two loans.
+    if (wait->second.pin.parties.empty()) wait->second.next_request_time = {};
+  }
+  run_actions(id, entry->second, reply ? &*reply : nullptr, /*is_admitted=*/true);
   return std::exchange(entry->second.deferred_login, {});
 }
 

@@ -27,7 +27,7 @@ void ScriptSystem::refresh_root(const Object& root) {
 void ScriptSystem::adopt_root(ObjectId id) {
   presence_.record_zone_changes({&id, 1});
   fields_.queue_with_contents(id);
-  if (timers_.has_timers(id)) due_ids_.insert(id);
+  if (timers_.has_timers(id) || writer_.get_key_claims().find_claim(id)) due_ids_.insert(id);
 }
 
 void ScriptSystem::examine_wake(const Object& root) {

@@ -9,12 +9,14 @@ namespace {
 
 // Claims take turns, so the requests are bounded while shard 0 is down.
 constexpr std::size_t max_polled_claim_count = 256;
+constexpr int max_absent_poll_count = 200;
 
 }  // namespace
 
 void KeyClaimTracker::track_object(const Object& object) {
   for (const proto::KeyClaim& claim : object.data->key_claims()) {
-    claims_.try_emplace(claim.id(), Claim{object.id});
+    claims_.try_emplace(claim.id(), Claim{object.id, claim.key()}).first->second.absent_poll_count =
+        0;
   }
   if (!object.is_root() && !object.data->server_state().empty() &&
       !script::get_script_state(object).failed_calls().empty()) {
@@ -29,18 +31,16 @@ std::vector<ObjectId> KeyClaimTracker::poll_claims(Outbox& outbox) {
     if (entry == claims_.end()) entry = claims_.begin();
     last_polled_id_ = entry->first;
     const Object* claimant = store_.find(entry->second.claimant);
-    const auto& saved_claims =
-        (claimant != nullptr ? *claimant->data : proto::ObjectData::default_instance())
-            .key_claims();
-    const auto saved = std::ranges::find(saved_claims, entry->first, &proto::KeyClaim::id);
-    if (claimant == nullptr || saved == saved_claims.end()) {
+    if (claimant == nullptr ? ++entry->second.absent_poll_count > max_absent_poll_count
+                            : std::ranges::count(claimant->data->key_claims(), entry->first,
+                                                 &proto::KeyClaim::id) == 0) {
       claims_.erase(entry);
     } else if (entry->second.is_granted.has_value()) {
-      roots.push_back(store_.get_root(*claimant).id);
+      if (claimant != nullptr) roots.push_back(store_.get_root(*claimant).id);
     } else {
       proto::ToReplica message;
-      message.mutable_key_request()->set_key(saved->key());
-      message.mutable_key_request()->set_claim(saved->id());
+      message.mutable_key_request()->set_key(entry->second.key);
+      message.mutable_key_request()->set_claim(entry->first);
       outbox.send_request(message);
     }
   }
@@ -49,9 +49,10 @@ std::vector<ObjectId> KeyClaimTracker::poll_claims(Outbox& outbox) {
 
 std::optional<ObjectId> KeyClaimTracker::handle_reply(const proto::KeyReply& reply) {
   const auto entry = claims_.find(reply.claim());
-  const Object* claimant = entry == claims_.end() ? nullptr : store_.find(entry->second.claimant);
+  if (entry == claims_.end()) return std::nullopt;
+  entry->second.is_granted = ObjectId{reply.object()} == entry->second.claimant;
+  const Object* claimant = store_.find(entry->second.claimant);
   if (claimant == nullptr) return std::nullopt;
-  entry->second.is_granted = ObjectId{reply.object()} == claimant->id;
   return store_.get_root(*claimant).id;
 }
 

@@ -12,12 +12,16 @@
 
 namespace nimbara::simulation {
 
-// The claims are saved in their objects, so this is only an index and a cache.
+// The claims are saved in their objects, so this is only an index and a cache. It keeps a claim
+// while its object is lent or away, so that a claimant which stays for less than a round trip gets
+// its outcome.
 class KeyClaimTracker {
  public:
   struct Claim {
     ObjectId claimant{};
+    std::string key;
     std::optional<bool> is_granted;  // Absent until the directory has answered.
+    int absent_poll_count = 0;       // Since the store last had the claimant.
   };
 
   explicit KeyClaimTracker(const ObjectStore& store) : store_(store) {}
