@@ -66,9 +66,13 @@ class ActionSender::Implementation final : public Process, private ClientObserve
 
   Instant poll() override {
     if (client_ && client_->is_finished()) client_.reset();
-    const bool needs_login = !client_ && !(submissions_.empty() && sent_operations_.empty());
+    const bool needs_login =
+        !client_ && !(submissions_.empty() && sent_operations_.empty() && lost_operations_.empty());
     if (needs_login && host_.get_time() >= next_login_time_) start_login();
-    if (is_logged_in()) drop_lost_results();
+    if (is_logged_in()) {
+      drop_lost_results();
+      resend_lost_operations();
+    }
     send_submissions();
     in_flight_count_ = sent_operations_.size();
     Instant deadline = client_ ? client_->poll() : Instant::max();
@@ -121,14 +125,31 @@ class ActionSender::Implementation final : public Process, private ClientObserve
     if (!sent_operations_.empty()) drop_results_before(client_->export_actions().first_sequence);
   }
 
-  // A restored or a new world may lack an accepted command, and would reuse its sequence.
-  void drop_foreign_commands() {
-    const std::uint64_t next_sequence = client_->export_actions().first_sequence;
-    for (const Operation& operation : log_.list_pending()) {
-      if (operation.is_accepted && (operation.actor != client_->get_character() ||
-                                    operation.action_sequence >= next_sequence)) {
+  // Finds the pending operations that are neither applied nor in the backlog. One that was saved
+  // for another world may have applied there.
+  void collect_lost_operations(std::uint64_t next_sequence) {
+    lost_operations_.clear();
+    for (Operation& operation : log_.list_pending()) {
+      if (operation.actor == ObjectId{} || (!operation.is_accepted && !sent_operations_.empty()))
+        continue;
+      if (operation.actor != client_->get_character() || next_sequence == 1) {
         log_.finish_operation(operation.id, unknown_result);
+      } else if (operation.action_sequence >= next_sequence) {
+        lost_operations_.push_back(std::move(operation));
       }
+    }
+  }
+
+  // It follows the frame of the login, which has results for the dropped backlog's sequences.
+  void resend_lost_operations() {
+    for (; !lost_operations_.empty() && sent_operations_.size() < max_action_window;
+         lost_operations_.pop_front()) {
+      Operation& operation = sent_operations_.emplace_back(std::move(lost_operations_.front()));
+      const ActionBacklog backlog = client_->export_actions();
+      operation.action_sequence = backlog.first_sequence + backlog.actions.size();
+      operation.is_accepted = false;
+      log_.renumber_action(operation.id, operation.action_sequence);
+      client_->send_action(operation.action);
     }
   }
 
@@ -207,16 +228,12 @@ class ActionSender::Implementation final : public Process, private ClientObserve
   void handle_connection_event(const ConnectionEvent& event) override {
     if (event.type == ConnectionEvent::Type::logged_in) {
       session_error_.clear();
-      // The client has dropped a backlog that was saved for another world, where it may have
-      // applied.
-      if (!sent_operations_.empty() &&
-          client_->export_actions().first_sequence < sent_operations_.front().action_sequence) {
-        drop_results_before(std::numeric_limits<std::uint64_t>::max());
-        has_backlog_ = false;
-      }
-      drop_foreign_commands();
-      log_.roll_back_lost_operations(client_->get_character(),
-                                     client_->export_actions().first_sequence);
+      const std::uint64_t next_sequence = client_->export_actions().first_sequence;
+      // The client has dropped a backlog that follows lost actions.
+      if (!sent_operations_.empty() && next_sequence < sent_operations_.front().action_sequence)
+        sent_operations_.clear();
+      collect_lost_operations(next_sequence);
+      log_.roll_back_lost_operations(client_->get_character(), next_sequence);
     }
     if (event.type != ConnectionEvent::Type::session_ended) return;
     session_error_ = fmt::format("{}: {}", get_reason_name(event.end_reason), event.detail);
@@ -234,6 +251,7 @@ class ActionSender::Implementation final : public Process, private ClientObserve
   std::set<std::string> dial_errors_;             // Since submissions_ was last empty.
   std::deque<Submission> submissions_;            // By deadline.
   std::deque<Operation> sent_operations_;         // Without an action result; ascending sequences.
+  std::deque<Operation> lost_operations_;         // They need new sequences.
   std::atomic<std::size_t> in_flight_count_ = 0;  // The size of sent_operations_ at the last poll.
   std::shared_future<void> result_;
 };

@@ -92,6 +92,12 @@ void OperationLog::mark_accepted(std::int64_t id) {
   database_.prepare("UPDATE operations SET is_accepted = 1 WHERE id = ?").run(id);
 }
 
+void OperationLog::renumber_action(std::int64_t id, std::uint64_t sequence) {
+  const std::lock_guard lock(mutex_);
+  database_.prepare("UPDATE operations SET action_sequence = ?, is_accepted = 0 WHERE id = ?")
+      .run(sequence, id);
+}
+
 void OperationLog::finish_operation(std::int64_t id, const std::string& result,
                                     const std::string& detail, ObjectId object) {
   const std::lock_guard lock(mutex_);

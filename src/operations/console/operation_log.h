@@ -64,6 +64,8 @@ class OperationLog {
   // Sets the id and the time, and returns the id. Its idempotency key must be unused.
   std::int64_t insert_operation(const Operation& operation);
   void mark_accepted(std::int64_t id);
+  // For a pending action that is sent again, because the world has lost its sequence.
+  void renumber_action(std::int64_t id, std::uint64_t sequence);
   // Does nothing if the operation has a result. An empty `detail` keeps the saved one.
   void finish_operation(std::int64_t id, const std::string& result, const std::string& detail = {},
                         ObjectId object = {});
