@@ -107,8 +107,9 @@ ObjectId CauseTracker::take_cause(const proto::Transaction& transaction, ObjectI
     player = cause;
     if (is_final) delete_.run(id, timer);
   };
+  // A failed on_create runs again.
   if (transaction.action() == game::create_transaction_name)
-    adopt_cause(transaction.actor(), creation_marker, /*is_final=*/true);
+    adopt_cause(transaction.actor(), creation_marker, /*is_final=*/false);
   if (is_timer_run(transaction) && !timers.empty())
     adopt_cause(transaction.actor(), timers.front().name, /*is_final=*/false);
   for (const proto::Operation& operation : transaction.operations()) {

@@ -34,7 +34,7 @@ class CauseTracker {
   // a player, and otherwise 0. `timers` are its changes, in order.
   [[nodiscard]] ObjectId track_transaction(const proto::Transaction& transaction, ObjectId actor,
                                            std::span<const TimerChange> timers);
-  // No transaction ends the cause of a root without on_create, or of an undeliverable message.
+  // No transaction ends the cause of a creation, or of an undeliverable message.
   void drop_old_causes();
 
  private:

@@ -32,7 +32,10 @@ local function await_opening(root, text) nimbara.set_timer(root, "publish", 0.5,
 nimbara.on_timer("publish", function(root, text)
   if nimbara.get_world_field("is_open") then publish(text) else await_opening(root, text) end
 end)
-nimbara.on_create("letter", function(letter) publish(letter.fields.text:gsub("record", "creation") .. "") end)
+nimbara.on_create("letter", function(letter)
+  assert(nimbara.get_world_field("is_open"), "it runs again later")
+  publish((letter.fields.text:gsub("record", "creation")))
+end)
 nimbara.on_message("note", function(recipient, message) table.insert(recipient.fields.notes, message.arguments) end)
 nimbara.define_action("open", function() nimbara.set_world_field("is_open", true) end)
 nimbara.define_action("field", function(player, text) player.fields.diary = text end)

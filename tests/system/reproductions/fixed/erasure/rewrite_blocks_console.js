@@ -12,7 +12,7 @@ const erasure = cluster.callApi("erase", { account: "ada" });
 if (!IS_CONTROL) await waitUntil("the rewrite has begun", () => hasStalledCall(cluster, "console"));
 await sleep(4000); // The state from before the rewrite is outdated by then.
 
-await cluster.connectClient("mallory");
+await cluster.startClient("mallory").ready;
 const isListed = await pollCondition(async () => JSON.stringify((await cluster.callApi("players")).body).includes("mallory"), 20_000);
 expectEqual("whether the console lists a player who has logged in during the rewrite", isListed, true);
 await cluster.callApi("ban", { account: "mallory", reason: "cheating" });
