@@ -3,10 +3,12 @@
 - **Found by** the developer of the wait for `on_create`, by reasoning.
 - **Symptom.** An object that was created during a query was listed with its default values.
 - **Cause.** The read waited for earlier objects, and then listed later ones too.
-- **Fix.** A read whose page lists such an object waits again. A node runs the `on_create` of a new object at once, so one
-  batch usually has both transactions. An object that another shard has sent during the wait may be an earlier one, so
-  the page names those, and the query is repeated once for them.
-- **Tried and undone.** Omitting later objects showed [half of their transactions](page-omits-replaced-record.md) again. Listing
-  them after a further wait of 300 ms failed seed 31 of the test.
-- **Tests.** `HandlerConsistencyTest.ContendedCallsEndAtRoundTripsOf60To200Ms`.
-- **Cost.** A query waits for as long as its page always has an object whose `on_create` waits.
+- **Fix.** The leader keeps such a page, and applies to each of those entries the operations on its object up to the end
+  of its `on_create`. A node runs the `on_create` of a new object at once, so that is rarely needed. An object that
+  another shard has sent during the wait may be an earlier one, so the query is repeated once for it.
+- **Tried and undone.** Omitting later objects showed [half of their transactions](page-omits-replaced-record.md) again.
+  Listing them after a further wait of 300 ms failed seed 31 of the simulator test. Reading until a page had none never
+  ended at 20 creations a second, if `on_create` waited for a lookup.
+- **Tests.** `fixed/on_create/continuous_creation_starves_query` and
+  `HandlerConsistencyTest.ContendedCallsEndAtRoundTripsOf60To200Ms`.
+- **Cost.** A second wait. The page lacks what those calls change in other objects, as it lacks any later transaction.

@@ -20,6 +20,10 @@ class CreationTracker {
   [[nodiscard]] std::optional<std::uint64_t> find_last_number(const proto::IndexSchema& schema);
   // Returns whether every object of the type up to `number` has run its on_create, or has left.
   [[nodiscard]] bool has_initialized(const proto::IndexSchema& schema, std::uint64_t number) const;
+  // Returns how many objects of the type are uninitialized. Call it after find_last_number.
+  [[nodiscard]] std::size_t count_objects(const proto::IndexSchema& schema) const {
+    return types_.at(schema.type_name()).ids.size();
+  }
   // Returns the type's uninitialized objects, except those that are known to be created here.
   [[nodiscard]] std::vector<ObjectId> collect_imports(const proto::IndexSchema& schema) const;
   // Call it while a query waits.

@@ -26,7 +26,9 @@ class QueryService {
   void handle_shard_page(ShardId source, const std::string& bytes);
   // The requests that were sent to `shard` may be lost.
   void restart_destination(ShardId shard);
-  void handle_applied(const ApplyResult& result) { reads_.handle_applied(result); }
+  void handle_applied(const proto::Record& record, const ApplyResult& result) {
+    reads_.handle_applied(record, result);
+  }
   [[nodiscard]] Instant poll(Instant now);
 
  private:

@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "core/planted_bugs.h"
-#include "index/saved_fields.h"
 
 namespace nimbara::shard {
 namespace {
@@ -13,6 +12,7 @@ constexpr std::size_t max_read_count = 65'536;
 constexpr Duration barrier_interval = 4ms;
 // A poll starts no further read beyond this count, so that records are applied in between.
 constexpr int max_poll_entry_count = 64;
+constexpr std::size_t max_spare_entry_count = 1'024;
 constexpr Duration waiting_check_interval = 4ms;
 // The node then asks again, unless its handler has ended or the scripts have changed.
 constexpr Duration creation_timeout = 3s;
@@ -27,13 +27,21 @@ bool ReadQueue::queue_read(proto::IndexQuery query, bool needs_barrier, PageHand
   return true;
 }
 
-void ReadQueue::handle_applied(const ApplyResult& result) {
+void ReadQueue::handle_applied(const proto::Record& record, const ApplyResult& result) {
   ++applied_record_count_;
   reader_.handle_applied(result, poll_time_);
   creations_.handle_applied(result);
+  if (result.verdict != proto::VERDICT_ACCEPTED) return;
+  for (Read& read : waiting_reads_) {
+    if (read.pending_page) read.pending_page->apply_record(record, authority_.get_store());
+  }
   if (!result.has_definition_changed) return;
-  for (Read& read : waiting_reads_) read.creation_number.reset();
-  for (Read& read : reads_) read.creation_number.reset();
+  for (std::deque<Read>* reads : {&waiting_reads_, &reads_}) {
+    for (Read& read : *reads) {
+      read.creation_number.reset();
+      read.pending_page.reset();
+    }
+  }
 }
 
 Instant ReadQueue::poll(Instant now) {
@@ -68,32 +76,47 @@ bool ReadQueue::has_due_read() const {
 bool ReadQueue::awaits_creations(Read& read) {
   if (!read.query.has_schema() || !read.query.awaits_creation() || read.query.skips_creation_wait())
     return false;
+  if (read.pending_page) return read.pending_page->is_waiting();
   const IndexSet::Index* index = authority_.get_state().indexes.find_index(read.query.schema());
   if (index == nullptr || !index->is_ready()) return false;  // Its page is unready.
   if (!read.creation_number) read.creation_number = creations_.find_last_number(index->schema);
   return !read.creation_number || !creations_.has_initialized(index->schema, *read.creation_number);
 }
 
+PendingPage ReadQueue::read_pending_page(const proto::IndexQuery& query, Instant now) {
+  // An on_create may move its entry out of the page.
+  proto::IndexQuery extended_query = query;
+  extended_query.set_max_entry_count(
+      query.max_entry_count() +
+      std::min(creations_.count_objects(query.schema()), max_spare_entry_count));
+  proto::ShardPage page = reader_.read_page(extended_query, now);
+  for (const ObjectId id : creations_.collect_imports(query.schema()))
+    page.add_uninitialized_imports(to_number(id));
+  return PendingPage(std::move(page));
+}
+
 bool ReadQueue::answer_read(Read& read, Instant now, int& entry_count) {
-  proto::ShardPage page = reader_.read_page(read.query, now);
-  entry_count +=
-      page.page().entries_size() + page.transit_entries_size() + page.loan_entries_size();
-  // Omitting an object that was created during the wait would show half of its transaction.
-  if (read.creation_number && std::ranges::any_of(page.page().entries(), [](const auto& entry) {
-        return !read_is_initialized(entry.object().data());
-      })) {
+  const bool has_later_objects =
+      read.creation_number && creations_.count_objects(read.query.schema()) > 0;
+  if (!read.pending_page && has_later_objects) {
+    read.pending_page = read_pending_page(read.query, now);
+    if (read.pending_page->is_waiting()) return false;
+  }
+  std::optional<proto::ShardPage> page =
+      read.pending_page ? std::exchange(read.pending_page, {}).value().finish_page(read.query)
+                        : reader_.read_page(read.query, now);
+  if (!page) {
     read.creation_number.reset();
     return false;
   }
-  if (const std::uint32_t byte_count = measure_oversized_page(read.query, page.page())) {
-    page.Clear();
-    page.set_is_ready(true);
-    page.set_oversized_byte_count(byte_count);
-  } else if (page.is_ready() && read.creation_number) {
-    for (const ObjectId id : creations_.collect_imports(read.query.schema()))
-      page.add_uninitialized_imports(to_number(id));
+  entry_count +=
+      page->page().entries_size() + page->transit_entries_size() + page->loan_entries_size();
+  if (const std::uint32_t byte_count = measure_oversized_page(read.query, page->page())) {
+    page->Clear();
+    page->set_is_ready(true);
+    page->set_oversized_byte_count(byte_count);
   }
-  read.handle_page(std::move(page));
+  read.handle_page(std::move(*page));
   return true;
 }
 

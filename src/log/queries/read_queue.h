@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "log/queries/creation_tracker.h"
+#include "log/queries/pending_page.h"
 #include "log/queries/shard_reader.h"
 
 namespace nimbara::shard {
@@ -22,7 +23,7 @@ class ReadQueue {
   // the read waits only for the records that are already proposed.
   [[nodiscard]] bool queue_read(proto::IndexQuery query, bool needs_barrier,
                                 PageHandler handle_page);
-  void handle_applied(const ApplyResult& result);
+  void handle_applied(const proto::Record& record, const ApplyResult& result);
   [[nodiscard]] Instant poll(Instant now);
 
  private:
@@ -32,6 +33,7 @@ class ReadQueue {
     PageHandler handle_page;
     std::optional<std::uint64_t> creation_number;  // As in CreationTracker.
     Instant expiry_time;                           // For its wait for on_create handlers.
+    std::optional<PendingPage> pending_page;
   };
 
   [[nodiscard]] std::uint64_t get_proposed_record_count() const {
@@ -39,6 +41,7 @@ class ReadQueue {
   }
   [[nodiscard]] bool has_due_read() const;
   [[nodiscard]] bool awaits_creations(Read& read);
+  [[nodiscard]] PendingPage read_pending_page(const proto::IndexQuery& query, Instant now);
   // Returns false if it must wait again. It adds the entries that it has read to `entry_count`.
   [[nodiscard]] bool answer_read(Read& read, Instant now, int& entry_count);
   [[nodiscard]] Instant request_barrier(Instant now);

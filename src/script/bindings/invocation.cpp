@@ -149,6 +149,8 @@ const Object* Invocation::find_object(ObjectId id) {
   const auto touched = std::ranges::find(
       touched_objects, object == nullptr ? id : store.get_root(*object).id, &TouchedObject::id);
   if (touched != touched_objects.end() && (object == nullptr || !touched->before)) return object;
+  // A failed call has undone its creation.
+  if (object == nullptr && transaction_.is_new_id(id)) return nullptr;
   add_party(id);
   const bool is_absent = object == nullptr || (object->is_root() && host_->is_locked(*object));
   if (is_absent && host_->request_object(id)) wait_for_rerun();

@@ -1,7 +1,7 @@
-// The built-in messages with money or items whose target a waiting handler has reserved.
+// The built-in messages with money, items or damage whose target a waiting handler has reserved.
 #pragma once
 
-#include <map>
+#include <set>
 #include <vector>
 
 #include "simulation/scripts/job_runner.h"
@@ -23,11 +23,13 @@ class GoodsQueue {
     std::uint64_t job_count = 0;  // As for JobRunner::is_reserved.
   };
 
+  [[nodiscard]] bool must_wait(const proto::Message& message);
   [[nodiscard]] bool is_reserved(const proto::Message& message, std::uint64_t job_count);
 
   SessionContext& context_;
   JobRunner& jobs_;
-  std::map<MessageKey, Entry> entries_;
+  std::vector<Entry> entries_;  // In the order of their arrival.
+  std::set<MessageKey> keys_;
 };
 
 }  // namespace nimbara::simulation

@@ -181,6 +181,8 @@ bool ScriptJob::await_reservations(const WriteSet& writes) {
 void ScriptJob::start_waiting(std::vector<ObjectId> parties) {
   ReservationTable& reservations = parties_.get_reservations();
   reservations.remove_reader(reader_);
+  if (has_abandoned_fetch(parties)) ++conflict_count_;
+  fetched_object_ = get_awaited_object();
   update_parties(std::move(parties));
   held_inputs_.finish_run();
   reader_.scopes = held_inputs_.collect_scopes();
@@ -201,6 +203,14 @@ void ScriptJob::start_waiting(std::vector<ObjectId> parties) {
   reservations.add_reader(reader_, request_time_);
   request_number_ = ++context_.target_request_count;
   submit_query();
+}
+
+// A run that only has to fetch a former party again has not reached the latest one.
+bool ScriptJob::has_abandoned_fetch(std::span<const ObjectId> parties) const {
+  const ObjectId awaited_object = get_awaited_object();
+  return fetched_object_ != ObjectId{} && awaited_object != ObjectId{} &&
+         std::ranges::count(parties, fetched_object_) == 0 &&
+         std::ranges::count(pin_.parties, awaited_object) == 0;
 }
 
 void ScriptJob::await_older_readers(Instant now) {

@@ -114,6 +114,8 @@ class ScriptJob final : public script::Host {
   };
 
   void record_conflict(const script::RunPrefix& prefix);
+  // Returns whether the run has asked for another object instead of the one that it had fetched.
+  [[nodiscard]] bool has_abandoned_fetch(std::span<const ObjectId> parties) const;
   void update_parties(std::vector<ObjectId> parties);
   void submit_query();
   // Both may replace the request for a query by a condition. The second then returns true.
@@ -140,7 +142,8 @@ class ScriptJob final : public script::Host {
   HeldIds held_ids_{context_};
   bool are_inputs_renewed_ = false;  // For the current run.
   bool has_discarded_answers_ = false;
-  int conflict_count_ = 0;  // The answers that other transactions have outdated.
+  int conflict_count_ = 0;     // The answers and fetches that other transactions have outdated.
+  ObjectId fetched_object_{};  // By the previous run.
   ReservationTable::Reader reader_{number_, &pin_};
   bool has_awaited_player_writes_ = false;  // Since its last reservation.
   // The indexes of which a query has awaited on_create handlers while the job had a reservation.

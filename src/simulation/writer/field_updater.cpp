@@ -32,6 +32,8 @@ void FieldUpdater::queue_with_contents(ObjectId root) {
 
 void FieldUpdater::start_step() {
   std::ranges::copy(writer_.take_outdated_items(), std::back_inserter(queued_ids_));
+  if (!context_.restrictions.is_state_full())
+    std::ranges::copy(std::exchange(postponed_ids_, {}), std::back_inserter(queued_ids_));
 }
 
 std::optional<std::uint64_t> FieldUpdater::find_final_count(const std::set<ObjectId>& ids) const {
@@ -144,8 +146,10 @@ bool FieldUpdater::update_object(ObjectId id, bool may_migrate) {
     if (record.operations().empty() && record.events().empty()) throw game::Refusal{};
   });
   const Object& updated = writer_.get_store().get(id);
-  return updated.data->state_version() == previous_version ||
-         !game::needs_migration(context_.content, updated);
+  const bool has_advanced = updated.data->state_version() != previous_version;
+  if (is_migrated_now && !has_advanced && context_.restrictions.is_state_full())
+    postponed_ids_.insert(id);
+  return !has_advanced || !game::needs_migration(context_.content, updated);
 }
 
 }  // namespace nimbara::simulation

@@ -50,6 +50,7 @@ class FieldUpdater {
   PartitionWriter& writer_;
   std::deque<ObjectId> queued_ids_;
   std::set<ObjectId> locked_root_ids_;  // Visible ones whose update waits for their unlock.
+  std::set<ObjectId> postponed_ids_;    // Their migration has failed while the shard was full.
   std::uint64_t dequeued_count_ = 0;
 };
 

@@ -102,6 +102,26 @@ class FieldEditTest : public ScriptFixture {
     end))"}};
 };
 
+TEST_F(FieldEditTest, MigrationThatAFullShardHasRefusedIsRepeated) {
+  const ObjectId card = mint_card(alice_);
+  const auto set_state_full = [&](bool is_full) {
+    run_on_leader([is_full, session = get_object(alice_).session](FakeLeader& leader) {
+      proto::FromReplica message;
+      message.mutable_restrictions()->set_is_state_full(is_full);
+      leader.send_to_session(session, message);
+    });
+    cluster_.run_for(200ms);
+  };
+  set_state_full(true);
+  add_migration("fields.notes = ('-'):rep(2000)");
+  apply_files();
+  cluster_.run_for(200ms);
+  ASSERT_EQ(get_object(card).data->state_version(), 1U);
+
+  set_state_full(false);
+  EXPECT_EQ(get_object(card).data->state_version(), 2U);
+}
+
 TEST_F(FieldEditTest, ValuesFollowTheirVisibilityWithoutAHandler) {
   const ObjectId card = mint_card(alice_, "text: 'red'");
   const ObjectId dormant_card = mint_card(bob_, "text: 'red'");

@@ -1,4 +1,6 @@
 // The limits of pending calls, the calls that earlier releases saved, and wall clock steps.
+#include <gtest/gtest-spi.h>
+
 #include "script/bindings/failures.h"
 #include "tests/unit/simulation/script_fixture.h"
 
@@ -221,6 +223,15 @@ TEST_F(OverlappingZoneTest, ZonesWhoseNamesExceedTheServerSectionGetBothCalls) {
   for (const std::string& name : collect_event_names()) calls_by_zone[name.substr(5)] += name[0];
   ASSERT_EQ(calls_by_zone.size(), zone_count_);
   for (const auto& [zone, calls] : calls_by_zone) ASSERT_EQ(calls, "elel") << zone;
+}
+
+TEST_F(OverlappingZoneTest, KnownDefectEntriesBeyondTheServerSectionWaitForTheExit) {
+  zone_count_ = 1'100;
+  start_with_script("");
+  install_content(make_zone_content("nimbara.emit_event(name:sub(1, 5))"));
+  ASSERT_EQ(teleport_alice(495), proto::RESULT_OK);
+  cluster_.run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_events("enter"), zone_count_), "zone_count_");
 }
 
 TEST_F(OverlappingZoneTest, LoginWaitsWhileTheSavedPosesAreAtTheirLimit) {
