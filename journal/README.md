@@ -103,6 +103,7 @@ The [manual](../docs) describes the present.
 - [Views as bit masks over shared blocks](view-blocks.md)
 - [Delivering events once](event-delivery.md)
 - [An event's audience needs proof, and a timeout is none](event-audiences-need-proof.md)
+- [Log positions order an event against a membership](event-audiences-by-log-position.md)
 
 ## Network and clients
 

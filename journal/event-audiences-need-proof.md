@@ -1,5 +1,7 @@
 # An event's audience needs proof, and a timeout is none
 
+[Log positions](event-audiences-by-log-position.md) have since replaced its clocks and counts for memberships.
+
 **Problem.** Release 0.4.0 had five expected failures in event delivery, after several fixes that were each undone
 ([1](bugs/events-judged-by-outdated-character.md), [2](bugs/removal-drops-waiting-chat.md)). After 2 s a gateway decided by its last known
 memberships, so a removed member read a closed channel. A removal or a second teleport within one frame dropped an event without

@@ -20,4 +20,5 @@ worse than the loss. A sound fix needs an order between the shards' logs that do
 
 **Test.** `open/chat_before_removal_is_lost.js`.
 
-**Since then,** [the gateway raises the flag](../event-audiences-need-proof.md), and the test is in `fixed/`.
+**Since then,** [the gateway raises the flag](../event-audiences-need-proof.md), and the test is in `fixed/`. [Barriers](../event-audiences-by-log-position.md)
+then delivered the chat.

@@ -65,21 +65,17 @@ void set_channel_membership(Transaction& transaction, ObjectId character,
   if (is_channel_member(object, channel) == is_member) return;
   proto::ControllerState state = get_controller_state(*object.data);
   auto& channels = *state.mutable_channels();
-  auto& join_times = *state.mutable_join_world_times_us();
-  join_times.Resize(channels.size(), 0);
   const auto index = std::lower_bound(channels.begin(), channels.end(), channel) - channels.begin();
   if (is_member) {
     require_within_limit(static_cast<std::size_t>(channels.size()) < max_membership_count,
                          "a character would exceed the limit of {} channels", max_membership_count);
     *channels.Add() = channel;
-    join_times.Add(transaction.get_world_time_us());
     std::rotate(channels.begin() + index, channels.end() - 1, channels.end());
-    std::rotate(join_times.begin() + index, join_times.end() - 1, join_times.end());
   } else {
     channels.erase(channels.begin() + index);
-    join_times.erase(join_times.begin() + index);
-    state.set_channel_removal_count(state.channel_removal_count() + 1);
   }
+  *state.mutable_membership_version() = transaction.record_membership_change(
+      character, channel, is_member, state.membership_version());
   transaction.set_state(character, state);
 }
 

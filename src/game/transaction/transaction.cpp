@@ -204,8 +204,30 @@ void Transaction::emit_event(proto::Event event) {
                        "an event exceeds the limit of {} bytes for its name or channel, or of {} "
                        "bytes for its payload",
                        max_event_name_byte_count, max_event_payload_byte_count);
-  if (event.has_channel()) event.set_world_time_us(world_time_us_);
   *record_.add_events() = std::move(event);
+}
+
+proto::MembershipVersion Transaction::record_membership_change(
+    ObjectId character, const std::string& channel, bool is_member,
+    const proto::MembershipVersion& previous_version) {
+  // A join precedes all events of its transaction, unless it follows a removal from that channel.
+  const bool is_first_join =
+      is_member && std::ranges::none_of(record_.membership_changes(), [&](const auto& change) {
+        return ObjectId{change.character()} == character && change.channel() == channel;
+      });
+  proto::MembershipChange& change = *record_.add_membership_changes();
+  change.set_character(to_number(character));
+  change.set_channel(channel);
+  change.set_is_member(is_member);
+  change.set_event_count(is_first_join ? 0 : record_.events_size());
+  *change.mutable_previous_version() = previous_version;
+  proto::MembershipVersion& version = *change.mutable_version();
+  // The time only keeps a number that a forced recovery has lost from being used again.
+  version.set_number(std::max<std::uint64_t>(previous_version.number() + 1,
+                                             std::max<std::int64_t>(world_time_us_, 0)));
+  version.set_shard(definition_.shard());
+  version.mutable_barrier_indexes()->Assign(barrier_indexes_.begin(), barrier_indexes_.end());
+  return version;
 }
 
 void Transaction::consume_message(MessageId id, bool is_refused) {
@@ -282,6 +304,9 @@ void Transaction::roll_back(Savepoint savepoint) {
       savepoint.operation_count, record_.operations_size() - savepoint.operation_count);
   record_.mutable_events()->DeleteSubrange(savepoint.event_count,
                                            record_.events_size() - savepoint.event_count);
+  record_.mutable_membership_changes()->DeleteSubrange(
+      savepoint.membership_change_count,
+      record_.membership_changes_size() - savepoint.membership_change_count);
   const auto is_undone = [&](const auto& entry) {
     return entry.second > savepoint.operation_count;
   };

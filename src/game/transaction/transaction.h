@@ -60,15 +60,26 @@ class Transaction {
   void set_world_fields(const WorldFieldMap& fields) { world_fields_ = &fields; }
   [[nodiscard]] const WorldFieldMap* get_world_fields() const { return world_fields_; }
 
+  // Sets the MembershipVersion.barrier_indexes of its changes of channel memberships.
+  void set_barrier_indexes(std::span<const std::uint64_t> indexes) { barrier_indexes_ = indexes; }
+  // Returns whether it should run again with barrier indexes. If it is saved without them, the
+  // concurrent events of other shards raise the gap flag.
+  [[nodiscard]] bool lacks_barrier_indexes() const {
+    return !record_.membership_changes().empty() && barrier_indexes_.empty() &&
+           definition_.districts_size() > 1;
+  }
+
   struct Savepoint {
     int operation_count = 0;
     int event_count = 0;
     int world_field_count = 0;
+    int membership_change_count = 0;
 
     bool operator==(const Savepoint&) const = default;
   };
   [[nodiscard]] Savepoint get_savepoint() const {
-    return {record_.operations_size(), record_.events_size(), record_.world_fields_size()};
+    return {record_.operations_size(), record_.events_size(), record_.world_fields_size(),
+            record_.membership_changes_size()};
   }
   // Undoes the operations and events after `savepoint`, in time linear in all operations.
   void roll_back(Savepoint savepoint);
@@ -161,6 +172,10 @@ class Transaction {
   void finish_key_claim(ObjectId id, bool is_granted);
   void release_key(ObjectId id);
   void emit_event(proto::Event event);
+  // Returns the successor of `previous_version`, which the caller saves in the character.
+  [[nodiscard]] proto::MembershipVersion record_membership_change(
+      ObjectId character, const std::string& channel, bool is_member,
+      const proto::MembershipVersion& previous_version);
   void consume_message(MessageId id, bool is_refused);
   // Lends the group of the actor.
   void lend_group(ObjectId borrower, ShardId borrower_shard);
@@ -183,6 +198,7 @@ class Transaction {
   const Content& content_;
   const ObstacleMap* obstacles_ = nullptr;
   const WorldFieldMap* world_fields_ = nullptr;
+  std::span<const std::uint64_t> barrier_indexes_;
   std::int64_t world_time_us_;
   std::unique_ptr<StoreEditor> editor_;
   GrowthGuard growth_guard_{store_};

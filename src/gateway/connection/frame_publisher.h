@@ -93,9 +93,9 @@ class FramePublisher {
   ViewSubscription subscription_;
   ClientView view_;
   PrivateView private_view_;
-  SessionEvents events_{context_};
   Spectator spectator_;
   proto::Frame::Welcome welcome_;
+  SessionEvents events_{context_, welcome_};
   Instant target_deadline_ = Instant::max();   // The end of the wait for a spectated character.
   Instant transit_deadline_ = Instant::max();  // The end of the present MemberWait::transit.
   // The end of the first frame's wait for a withheld group.

@@ -1,6 +1,17 @@
 #include "gateway/connection/session_events.h"
 
+#include "gateway/connection/session_proof.h"
+
 namespace nimbara::gateway {
+
+SessionEvents::SessionEvents(GatewayContext& context, const proto::Frame::Welcome& welcome)
+    : context_(context),
+      delivery_(
+          context.feeds.events, context.feeds.trails,
+          [&context, &welcome](const std::string& text) {
+            return sign_resume_position(text, welcome.session(), context.options.token_secret);
+          },
+          context.environment.get_time()) {}
 
 void SessionEvents::resume_after(const proto::ToGateway::Activate& activate) {
   delivery_.resume_after(activate);
@@ -11,7 +22,7 @@ void SessionEvents::prepare_round(const Object& character, const Object& viewpoi
                                   std::span<const ShardId> nearby_shards) {
   search_route(viewpoint, /*is_spectating=*/viewpoint.id != character.id);
   shards_.update_shards(nearby_shards);
-  if (const auto& time = delivery_.get_awaited_time()) request_trail(viewpoint, *time);
+  if (const auto& range = delivery_.get_awaited_range()) request_trail(viewpoint, *range);
 }
 
 void SessionEvents::write_events(const Object& character, const Object& viewpoint,
@@ -61,7 +72,7 @@ SessionEvents::RouteSearch SessionEvents::make_route_search(Tick seen_tick, cons
   Duration start_time = slot_time - event_retention;
   if (min_lead <= max_tick_error)
     start_time = std::max(start_time, seen_time - min_lead - max_tick_error);
-  return {.start_time = {context_.environment.get_time(), to_microseconds(start_time)},
+  return {.range = {to_microseconds(start_time), context_.environment.get_time()},
           .min_start_time_us = to_microseconds(slot_time - event_retention),
           // A spectator resumes with its own character's tick.
           .seen_time_us = is_spectating ? INT64_MAX : to_microseconds(seen_time + max_tick_error),
@@ -77,30 +88,32 @@ void SessionEvents::search_route(const Object& viewpoint, bool is_spectating) {
   }
   if (context_.feeds.links.has_districts() && viewpoint.layers != 0) {
     RouteSearch& search = *route_search_;
-    if (!context_.feeds.trails.has_trail(viewpoint.id, search.start_time))
-      return request_trail(viewpoint, search.start_time);
+    search.range.epoch = viewpoint.epoch;
+    if (!context_.feeds.trails.has_trail(viewpoint.id, search.range))
+      return request_trail(viewpoint, search.range);
     const TrailStore::Route route =
-        context_.feeds.trails.get_route(viewpoint.id, search.start_time.world_time_us);
+        context_.feeds.trails.get_route(viewpoint.id, search.range.start_world_time_us);
     // The estimated lead omits the time since the viewpoint's last move, which only the trail
     // shows.
     if (route.end_time_us < search.expected_end_time_us &&
-        search.start_time.world_time_us > search.min_start_time_us) {
-      search.start_time.world_time_us = search.min_start_time_us;
-      return request_trail(viewpoint, search.start_time);
+        search.range.start_world_time_us > search.min_start_time_us) {
+      search.range.start_world_time_us = search.min_start_time_us;
+      return request_trail(viewpoint, search.range);
     }
     if (route.start_time_us > search.seen_time_us) delivery_.report_gap();
-    shards_.add_route(route.positions);
+    shards_.add_route(route.points);
   }
   route_search_.reset();
   delivery_.finish_route_search();
 }
 
-void SessionEvents::request_trail(const Object& viewpoint, SaveTime time) {
+void SessionEvents::request_trail(const Object& viewpoint, TrailRange range) {
   const MergedStore& store = context_.feeds.world.get_mirror().get_merged_store();
   const std::optional<ShardId> shard = store.get_source(store.get_store().get_index(viewpoint));
   if (!shard) return;
+  range.epoch = viewpoint.epoch;
   context_.feeds.send_trail_request(context_.feeds.trails.request_trail(
-      viewpoint.id, *shard, time, context_.environment.get_time()));
+      viewpoint.id, *shard, range, context_.environment.get_time()));
 }
 
 }  // namespace nimbara::gateway

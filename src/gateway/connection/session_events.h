@@ -11,9 +11,8 @@ namespace nimbara::gateway {
 
 class SessionEvents {
  public:
-  explicit SessionEvents(GatewayContext& context)
-      : context_(context),
-        delivery_(context.feeds.events, context.feeds.trails, context.environment.get_time()) {}
+  // `welcome` has the session's proof from its first frame on.
+  SessionEvents(GatewayContext& context, const proto::Frame::Welcome& welcome);
 
   [[nodiscard]] EventDelivery& get_delivery() { return delivery_; }
   void resume_after(const proto::ToGateway::Activate& activate);
@@ -25,7 +24,7 @@ class SessionEvents {
  private:
   // The fetch of a part of the viewpoint's route that no frame has shown.
   struct RouteSearch {
-    SaveTime start_time;
+    TrailRange range;
     std::int64_t min_start_time_us = 0;  // Earlier events have expired.
     std::int64_t seen_time_us = 0;       // A trail that starts later lacks a part of the route.
     // A route that ends earlier means that the viewpoint's tick may lead the slots.
@@ -37,7 +36,7 @@ class SessionEvents {
   [[nodiscard]] RouteSearch make_route_search(Tick seen_tick, const Object& viewpoint,
                                               bool is_spectating) const;
   void search_route(const Object& viewpoint, bool is_spectating);
-  void request_trail(const Object& viewpoint, SaveTime time);
+  void request_trail(const Object& viewpoint, TrailRange range);
 
   GatewayContext& context_;
   EventDelivery delivery_;

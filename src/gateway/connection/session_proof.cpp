@@ -80,4 +80,11 @@ bool verify_queue_proof(const proto::QueueProof& proof, const std::string& accou
          proof.signature() == compute_signature(proof, account, secret);
 }
 
+std::uint64_t sign_resume_position(const std::string& text, const proto::SessionProof& proof,
+                                   const std::string& secret) {
+  return compute_hmac(fmt::format("position {} {} {} {}", proof.character(), proof.login_epoch(),
+                                  proof.login_nonce(), text),
+                      secret);
+}
+
 }  // namespace nimbara::gateway

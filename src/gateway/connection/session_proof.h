@@ -32,4 +32,9 @@ namespace nimbara::gateway {
 [[nodiscard]] bool verify_queue_proof(const proto::QueueProof& proof, const std::string& account,
                                       WallTime now, const std::string& secret);
 
+// Returns a signature of `text` that holds only for the session of `proof`.
+[[nodiscard]] std::uint64_t sign_resume_position(const std::string& text,
+                                                 const proto::SessionProof& proof,
+                                                 const std::string& secret);
+
 }  // namespace nimbara::gateway

@@ -18,18 +18,13 @@ enum class AudienceRelation : std::uint8_t {
   unknown,  // Nothing will prove it.
 };
 
-// A moment in the history of a root. Events of `shard` compare with it exactly, by `index`. Other
-// events compare by `time`, and those close to it are neither included nor later.
+// A moment in the history of a root. It includes the events of `shard` up to `index`, and the
+// events that had arrived by `time`, when the gateway sent a probe that the feed has answered.
 struct FeedPoint {
   // Returns whether `entry` was provably saved at or before this point.
   [[nodiscard]] bool includes_event(const EventWindow::Entry& entry) const {
     return Instant{entry.time} <= time ||
            (is_in_shard_of(entry) && LogIndex{entry.event.index()} <= index);
-  }
-  // Returns whether `entry` was provably saved after this point.
-  [[nodiscard]] bool precedes_event(const EventWindow::Entry& entry) const {
-    return is_in_shard_of(entry) ? LogIndex{entry.event.index()} > index
-                                 : Instant{entry.earliest_time} > time;
   }
   [[nodiscard]] bool is_in_shard_of(const EventWindow::Entry& entry) const {
     return shard == ShardId{entry.event.shard()};

@@ -18,12 +18,16 @@ constexpr Duration position_report_delay = 1s;
 // A decided event waits this long behind a pending one, which keeps the log's order in a failover.
 constexpr Duration ordering_timeout = 2s;
 // The events behind one that is pending at this age must not expire.
-constexpr Duration max_pending_age = event_retention - 3s;
+constexpr Duration max_pending_age = gateway_event_retention - 3s;
 
 // The keys of Frame.event_positions that are no stream numbers. Sessions keep them across upgrades.
-constexpr std::uint32_t first_watermark_key = 1'021;   // Plus the WatermarkIndex.
+constexpr std::uint32_t bound_number_key = 1'018;
+constexpr std::uint32_t bound_shard_key = 1'019;
+constexpr std::uint32_t bound_index_key = 1'020;
+constexpr std::uint32_t bound_signature_key = 1'021;
+constexpr std::uint32_t route_tick_key = 1'022;
 constexpr std::uint32_t first_overtaking_key = 1'024;  // Plus the number of the stream.
-static_assert(2 * max_shard_count <= first_watermark_key);
+static_assert(2 * max_shard_count <= bound_number_key);
 
 // Returns whether the audience of `event` is independent of the state of any character.
 bool is_unconditional(const proto::Event& event) {
@@ -56,6 +60,7 @@ std::optional<LogIndex> write_records(const EventWindow& window, LogIndex& index
       complete_index = std::exchange(index, LogIndex{entry.event.index()});
       complete_count = frame.events_size();
     }
+    if (entry.event.has_membership_change()) continue;
     if (!entry.event.has_event()) {  // It names a receiver of the next event.
       is_named |= ObjectId{entry.event.actor()} == viewpoint;
       continue;
@@ -104,21 +109,24 @@ void add_position(std::uint32_t key, std::uint64_t value, proto::Frame& frame) {
 
 void EventDelivery::resume_after(const proto::ToGateway::Activate& activate) {
   start_time_ = Instant::min();
+  std::map<std::uint32_t, std::uint64_t> values;  // By key.
   for (const proto::ShardPosition& position : activate.event_positions()) {
     const std::uint32_t key = position.shard();
     if (key >= first_overtaking_key) {
       cursors_[EventStream{key - first_overtaking_key}].overtaking_index =
           LogIndex{position.index()};
-    } else if (key >= first_watermark_key) {
-      reported_watermarks_.at(key - first_watermark_key) = position.index();
+    } else if (key >= bound_number_key) {
+      values[key] = position.index();
     } else {
       cursors_[EventStream{key}].index = LogIndex{position.index()};
     }
   }
-  memberships_.resume_after(reported_watermarks_[removal_count_index],
-                            static_cast<std::int64_t>(reported_watermarks_[join_time_index]));
-  const std::uint64_t route_tick = reported_watermarks_[route_tick_index];
-  settled_tick_ = Tick{route_tick == 0 ? activate.character_tick() : route_tick};
+  claimed_bound_ = {{values[bound_number_key], static_cast<ShardId>(values[bound_shard_key]),
+                     LogIndex{values[bound_index_key]}},
+                    values[bound_signature_key]};
+  reported_route_tick_ = Tick{values[route_tick_key]};
+  settled_tick_ =
+      reported_route_tick_ == Tick{} ? Tick{activate.character_tick()} : reported_route_tick_;
   seen_tick_ = settled_tick_;
 }
 
@@ -137,6 +145,12 @@ void EventDelivery::skip_events_before(Instant time) {
 void EventDelivery::start_round(Instant now, Duration slot_duration) {
   round_time_ = now;
   positions_.start_round(now, slot_duration);
+}
+
+void EventDelivery::record_arrival(ShardId shard, Instant time) {
+  Cursor& cursor =
+      cursors_.try_emplace(get_area_stream(shard), Cursor{.start_time = time}).first->second;
+  cursor.start_time = std::min(cursor.start_time, time);
 }
 
 bool EventDelivery::has_read_stream(EventStream stream, LogIndex index) const {
@@ -165,7 +179,10 @@ void EventDelivery::write_events(const Listener& listener, proto::Frame& frame) 
   is_route_settled_ =
       are_shards_complete && listener.has_controller_sections && !listener.has_former_shards;
   if (is_route_settled_) settled_tick_ = listener.viewpoint.object.tick;
-  if (collect_watermarks() != reported_watermarks_) schedule_position_report();
+  if (get_route_tick() != reported_route_tick_ ||
+      memberships_.get_latest_bound().number != reported_version_number_) {
+    schedule_position_report();
+  }
   if (std::exchange(is_gap_pending_, false)) frame.set_has_event_gap(true);
 
   // A shard's city stream follows its area stream, and waits with it to keep the log's order.
@@ -196,7 +213,12 @@ void EventDelivery::write_events(const Listener& listener, proto::Frame& frame) 
 }
 
 void EventDelivery::observe_listener(const Listener& listener) {
-  memberships_.observe_character(listener.character, round_time_);
+  // After a rotation of the secret the bound is lost, which can only cause a gap flag.
+  if (const auto claim = std::exchange(claimed_bound_, std::nullopt);
+      claim && claim->second == sign_bound(claim->first)) {
+    memberships_.resume_after(claim->first);
+  }
+  memberships_.observe_character(listener.character);
   const std::optional<Tick> seen_tick = positions_.observe_viewpoint(listener.viewpoint);
   if (!seen_tick_) seen_tick_ = seen_tick;
 }
@@ -259,10 +281,10 @@ Decision EventDelivery::decide_event_delivery(const Cursor& cursor, const EventW
   if (relation == AudienceRelation::outside) return Decision::skip;
   if (relation == AudienceRelation::unknown) return Decision::report_gap;
   // After a resumption an event can be old before its wait starts.
-  const bool has_timed_out =
-      round_time_ - Instant{entry.time} >= max_pending_age && may_overtake(cursor, entry);
-  if (!has_timed_out) return Decision::wait;
-  return is_bug_planted("timeout_skips_event") ? Decision::skip : Decision::report_gap;
+  if (!may_overtake(cursor, entry)) return Decision::wait;
+  if (is_bug_planted("timeout_skips_event")) return Decision::skip;
+  return round_time_ - Instant{entry.time} < max_pending_age ? Decision::wait
+                                                             : Decision::report_gap;
 }
 
 AudienceRelation EventDelivery::find_relation(const EventWindow::Entry& entry,
@@ -284,13 +306,9 @@ void EventDelivery::schedule_position_report() {
   position_deadline_ = std::min(position_deadline_, round_time_ + position_report_delay);
 }
 
-EventDelivery::Watermarks EventDelivery::collect_watermarks() const {
-  Watermarks watermarks{};
-  watermarks[join_time_index] = static_cast<std::uint64_t>(memberships_.get_settled_join_time_us());
-  // The value 0 stands for the tick of the client's latest frame.
-  watermarks[route_tick_index] = is_route_settled_ ? 0 : to_number(settled_tick_);
-  watermarks[removal_count_index] = memberships_.get_settled_removal_count(round_time_);
-  return watermarks;
+std::uint64_t EventDelivery::sign_bound(const VersionBound& bound) const {
+  return sign_text_(
+      fmt::format("{} {} {}", bound.number, to_number(bound.shard), to_number(bound.index)));
 }
 
 void EventDelivery::write_positions(proto::Frame& frame) {
@@ -303,11 +321,14 @@ void EventDelivery::write_positions(proto::Frame& frame) {
                    frame);
     }
   }
-  const Watermarks previous_watermarks = std::exchange(reported_watermarks_, collect_watermarks());
-  for (std::uint32_t index = 0; index < previous_watermarks.size(); ++index) {
-    if (reported_watermarks_[index] != previous_watermarks[index])
-      add_position(first_watermark_key + index, reported_watermarks_[index], frame);
-  }
+  if (std::exchange(reported_route_tick_, get_route_tick()) != get_route_tick())
+    add_position(route_tick_key, to_number(reported_route_tick_), frame);
+  const VersionBound bound = memberships_.get_latest_bound();
+  if (std::exchange(reported_version_number_, bound.number) == bound.number) return;
+  add_position(bound_number_key, bound.number, frame);
+  add_position(bound_shard_key, to_number(bound.shard), frame);
+  add_position(bound_index_key, to_number(bound.index), frame);
+  add_position(bound_signature_key, sign_bound(bound), frame);
 }
 
 }  // namespace nimbara::gateway

@@ -4,7 +4,7 @@
 // but never decides an audience.
 #pragma once
 
-#include <array>
+#include <functional>
 #include <map>
 #include <span>
 
@@ -28,11 +28,19 @@ struct Listener {
 // methods of different instances may run concurrently.
 class EventDelivery {
  public:
-  // Skips the events that were saved before `now`.
-  EventDelivery(const EventStore& store, const TrailStore& trails, Instant now)
-      : store_(store), positions_(trails), start_time_(now) {}
+  // Returns a signature of its argument that holds for this session at every gateway.
+  using Signer = std::function<std::uint64_t(const std::string&)>;
 
-  // Continues a session after the positions that another connection has reported.
+  // Skips the events that were saved before `now`.
+  EventDelivery(const EventStore& store, const TrailStore& trails, Signer sign_text, Instant now)
+      : store_(store),
+        sign_text_(std::move(sign_text)),
+        memberships_(store),
+        positions_(trails),
+        start_time_(now) {}
+
+  // Continues a session after the positions that another connection has reported. Only the signed
+  // ones are evidence of an audience. The others select the events that are decided again.
   void resume_after(const proto::ToGateway::Activate& activate);
   // For a new session whose login is requested after `time`.
   void skip_events_before(Instant time);
@@ -48,9 +56,9 @@ class EventDelivery {
 
   // Returns whether no stored event of `stream` up to `index` is left to send or skip.
   [[nodiscard]] bool has_read_stream(EventStream stream, LogIndex index) const;
-  // Returns the time of an event that waits for the trail of the viewpoint.
-  [[nodiscard]] const std::optional<SaveTime>& get_awaited_time() const {
-    return positions_.get_awaited_time();
+  // Returns the part of the viewpoint's trail that an event waits for.
+  [[nodiscard]] const std::optional<TrailRange>& get_awaited_range() const {
+    return positions_.get_awaited_range();
   }
   // Returns the tick after which the session has missed poses of the viewpoint, if it has. No event
   // of a distant district is then skipped until finish_route_search.
@@ -58,6 +66,8 @@ class EventDelivery {
     is_route_search_running_ = seen_tick_.has_value();
     return std::exchange(seen_tick_, std::nullopt);
   }
+  // The search has found that the viewpoint was near the district of `shard` from `time` on.
+  void record_arrival(ShardId shard, Instant time);
   void finish_route_search() { is_route_search_running_ = false; }
 
   enum class Decision : std::uint8_t { send, skip, wait, report_gap };
@@ -72,11 +82,12 @@ class EventDelivery {
     std::optional<Instant> wait_start_time;  // An event has waited in each frame since then.
   };
 
-  // The next gateway treats the character's changes above these values as unobserved.
-  enum WatermarkIndex : std::uint8_t { join_time_index, route_tick_index, removal_count_index };
-  using Watermarks = std::array<std::uint64_t, 3>;
+  using VersionBound = MembershipHistory::VersionBound;
 
-  [[nodiscard]] Watermarks collect_watermarks() const;
+  [[nodiscard]] std::uint64_t sign_bound(const VersionBound& bound) const;
+  // Returns the tick after which the next gateway searches the route, or 0 for that of the client's
+  // latest frame.
+  [[nodiscard]] Tick get_route_tick() const { return is_route_settled_ ? Tick{} : settled_tick_; }
   void observe_listener(const Listener& listener);
   // Returns the earliest time at which the viewpoint may have arrived near a district unobserved.
   [[nodiscard]] Instant update_arrival_time(Instant confirmed_time);
@@ -97,6 +108,7 @@ class EventDelivery {
   void schedule_position_report();
 
   const EventStore& store_;
+  Signer sign_text_;
   MembershipHistory memberships_;
   PositionHistory positions_;
   std::map<EventStream, Cursor> cursors_;
@@ -113,7 +125,10 @@ class EventDelivery {
   std::optional<Instant> viewpoint_check_time_;
   Duration viewpoint_lag_{};  // The age of viewpoint_check_time_ at the latest write_events.
   Instant position_deadline_ = Instant::max();
-  Watermarks reported_watermarks_{};
+  Tick reported_route_tick_{};
+  std::uint64_t reported_version_number_ = 0;
+  // A bound and its signature, which the first write_events verifies.
+  std::optional<std::pair<VersionBound, std::uint64_t>> claimed_bound_;
 };
 
 }  // namespace nimbara::gateway

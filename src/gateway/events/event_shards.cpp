@@ -16,11 +16,12 @@ void EventShards::resume_after(const proto::ToGateway::Activate& activate) {
   }
 }
 
-void EventShards::add_route(std::span<const Vector3> positions) {
-  for (const Vector3& position : positions) {
+void EventShards::add_route(std::span<const TrailStore::RoutePoint> points) {
+  for (const auto& [position, arrival_time] : points) {
     const Rectangle area{position.x, position.y, position.x + 1, position.y + 1};
     for (const ShardId shard : find_nearby_districts(links_.get_layout(), area, district_margin)) {
       former_shards_[shard] = {links_.get_time()};
+      delivery_.record_arrival(shard, arrival_time);
     }
   }
 }
@@ -59,7 +60,7 @@ bool EventShards::check_completion(ShardId shard, FormerShard& former) {
   if (feed.subscription.is_synchronized() &&
       feed.monitor.get_confirmed_time() >= former.departure_time) {
     former.end_index = feed.subscription.get_index();
-  } else if (links_.get_time() - former.departure_time >= event_retention) {
+  } else if (links_.get_time() - former.departure_time >= gateway_event_retention) {
     delivery_.report_gap();
     return true;
   }

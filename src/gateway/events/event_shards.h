@@ -17,7 +17,7 @@ class EventShards {
   // The character may have been teleported since the client's last frame.
   void resume_after(const proto::ToGateway::Activate& activate);
   // Adds the shards near a route that no frame has shown. Call it before update_shards.
-  void add_route(std::span<const Vector3> positions);
+  void add_route(std::span<const TrailStore::RoutePoint> points);
   // Call it before each round. It keeps the links to the former shards open.
   void update_shards(std::span<const ShardId> nearby_shards);
   [[nodiscard]] std::span<const ShardId> get_shards() const { return shards_; }

@@ -1,34 +1,50 @@
-// A gateway sees a character's memberships once per frame, so it can't always order an event
-// against a change in the same frame, loan, stall or switch:
-// - After a removal from the event's channel, the client gets the gap flag.
-// - After both a join and the matching removal in any channel, it gets the flag, unless it gets the
-//   event as a member.
-// - After a join, it gets the event if the world clocks put it after the join, and otherwise the
-//   flag. Another shard's event from over 1 s before the join is observed always becomes the flag.
-//
-// A switch within 15 s after a removal raises the flag if any channel of which the character is no
-// member has an event during the switch.
+// The character's copy has its latest memberships. Each earlier state follows by undoing the
+// changes, which the city streams carry like events. An event is ordered against a change:
+// - in the change's own shard, by their positions in its log;
+// - in another shard, by the barrier that this shard has saved for the change;
+// - if that shard was unreachable, by what either leader knew of the other's log. An event that
+//   neither leader's knowledge orders raises the gap flag.
 #include "gateway/events/membership_history.h"
 
 #include <algorithm>
 
 #include "core/planted_bugs.h"
+#include "protocol/codec/event_index.h"
 
 namespace nimbara::gateway {
 namespace {
 
 using enum AudienceRelation;
 
-constexpr std::size_t max_stored_removal_count = 32;
-// A shard's world clock stands still during its outage. So the time of a join may be too early, and
-// decides no event of another shard from longer than this before the join was observed.
-constexpr Duration max_clock_ordered_interval = 1s;
+constexpr std::size_t max_bound_count = 32;
+
+enum class EventOrder : std::uint8_t { before_change, after_change, unordered };
+
+EventOrder compare_with_change(const proto::FeedEvent& event, const proto::FeedEvent& change) {
+  using enum EventOrder;
+  if (event.shard() == change.shard()) {
+    return std::pair(event.index(), event.position()) < std::pair(change.index(), change.position())
+               ? before_change
+               : after_change;
+  }
+  const ShardId shard{event.shard()};
+  const LogIndex barrier_index =
+      get_known_index(change.membership_change().version().barrier_indexes(), shard);
+  if (LogIndex{event.index()} <=
+      std::max(barrier_index, get_known_index(change.known_indexes(), shard))) {
+    return before_change;
+  }
+  return barrier_index != LogIndex{} ||
+                 follows_position(event, ShardId{change.shard()}, LogIndex{change.index()})
+             ? after_change
+             : unordered;
+}
 
 }  // namespace
 
-void MembershipHistory::observe_character(const RootCopy& character, Instant now) {
+void MembershipHistory::observe_character(const RootCopy& character) {
   const FeedPoint& point = character.confirmed_point;
-  const ChangeInterval interval{confirmed_point_, {now, point.shard, point.index}};
+  const Instant previous_confirmed_time = confirmed_point_.value_or(FeedPoint{}).time;
   const Instant previous_copy_time = std::exchange(copy_time_, std::max(copy_time_, point.time));
   const bool has_new_loan =
       std::exchange(loan_count_, character.loan_count) != character.loan_count;
@@ -39,110 +55,86 @@ void MembershipHistory::observe_character(const RootCopy& character, Instant now
     confirmed_point_ = {.time = previous_copy_time};
   }
 
-  if (observed_data_ == character.object.data) return;
+  character_id_ = character.object.id;
   const auto previous_data = std::exchange(observed_data_, character.object.data);
-  if (previous_data && previous_data->controller_state() == observed_data_->controller_state())
-    return;
-  proto::ControllerState state;
-  if (!state.ParseFromString(observed_data_->controller_state())) state.Clear();
-  const ObjectId spectated_id{state.spectated()};
-  if (std::exchange(spectated_id_, spectated_id) != spectated_id)
-    spectate_time_ = interval.start.value_or(FeedPoint{}).time;
-  state.mutable_join_world_times_us()->Resize(state.channels_size(), 0);
-  update_memberships(state, interval);
-}
-
-void MembershipHistory::update_memberships(const proto::ControllerState& state,
-                                           const ChangeInterval& interval) {
-  Memberships ended_memberships = std::exchange(memberships_, {});
-  for (int index = 0; index < state.channels_size(); ++index) {
-    const std::int64_t join_time_us = state.join_world_times_us(index);
-    const auto earlier = ended_memberships.find(state.channels(index));
-    if (earlier != ended_memberships.end() && earlier->second.join_world_time_us == join_time_us) {
-      memberships_.insert(ended_memberships.extract(earlier));
-    } else if (!interval.start && join_time_us > resumed_join_time_us_) {
-      // The join may have ended a wait of any length at the previous gateway.
-      memberships_[state.channels(index)] = {
-          join_time_us, {FeedPoint{.shard = interval.end.shard}, interval.end}};
-    } else {
-      memberships_[state.channels(index)] = {join_time_us, interval};
-    }
+  if (previous_data != observed_data_ &&
+      (!previous_data || previous_data->controller_state() != observed_data_->controller_state())) {
+    const ObjectId spectated_id = get_spectated_id();
+    if (!state_.ParseFromString(observed_data_->controller_state())) state_.Clear();
+    state_.clear_fields();
+    state_.clear_trade_offers();
+    if (get_spectated_id() != spectated_id) spectate_time_ = previous_confirmed_time;
   }
-  const std::uint64_t removal_count = state.channel_removal_count();
-  const std::uint64_t previous_count =
-      std::exchange(removal_count_, removal_count).value_or(removal_count);
-  const bool has_unobserved_membership = removal_count - previous_count != ended_memberships.size();
-  if (ended_memberships.empty() && !has_unobserved_membership) return;
-  if (is_bug_planted("removal_skips_event")) return;
-  add_removal({interval, previous_count, std::move(ended_memberships), has_unobserved_membership});
+  add_bound(point);
 }
 
-// Above the limit, the oldest removal becomes an unobserved part of its successor.
-void MembershipHistory::add_removal(Removal removal) {
-  removals_.push_back(std::move(removal));
-  if (removals_.size() <= max_stored_removal_count) return;
-  removals_[1] = {.interval = {.end = removals_[1].interval.end},
-                  .previous_removal_count = removals_[0].previous_removal_count,
-                  .has_unobserved_membership = true};
-  removals_.erase(removals_.begin());
+// A second shard's bound serves while the first shard is down.
+void MembershipHistory::add_bound(const FeedPoint& point) {
+  const std::uint64_t number = state_.membership_version().number();
+  if (number == 0 || !point.shard || point.index == LogIndex{}) return;
+  if (std::ranges::any_of(std::views::reverse(bounds_), [&](const VersionBound& bound) {
+        return bound.number == number && bound.shard == point.shard;
+      })) {
+    return;
+  }
+  bounds_.push_back({number, *point.shard, point.index});
+  if (bounds_.size() > max_bound_count) bounds_.pop_front();
+}
+
+MembershipHistory::VersionBound MembershipHistory::get_latest_bound() const {
+  if (bounds_.empty()) return {};
+  return *std::ranges::find(bounds_, bounds_.back().number, &VersionBound::number);
 }
 
 AudienceRelation MembershipHistory::find_relation(const EventWindow::Entry& entry) const {
   if (!confirmed_point_ || !confirmed_point_->includes_event(entry)) return pending;
-  AudienceRelation relation = compare_with_join(memberships_, entry);
-  for (const Removal& removal : removals_) {
-    if (relation == inside) break;
-    const auto& [start, end] = removal.interval;
-    if (end.precedes_event(entry)) continue;
-    const bool is_before_removal = start && start->includes_event(entry);
-    const AudienceRelation join_relation = compare_with_join(removal.ended_memberships, entry);
-    if (join_relation != outside) {
-      relation = is_before_removal ? join_relation : unknown;
-    } else if (removal.has_unobserved_membership && !is_before_removal) {
-      relation = unknown;
+  const proto::FeedEvent& event = entry.event;
+  const std::string& channel = event.event().channel();
+  bool is_member = std::ranges::count(state_.channels(), channel) > 0;
+  bool follows_later_change = false;  // And therefore every earlier one.
+  const proto::MembershipVersion* version = &state_.membership_version();
+  while (version->number() != 0 && !follows_bound(event, version->number())) {
+    const proto::FeedEvent* saved = store_.find_membership_change(character_id_, version->number());
+    if (saved == nullptr) {
+      if (follows_later_change || follows_missing_change(event, *version)) break;
+      return is_in_transit(*version) ? pending : unknown;
     }
+    const proto::MembershipChange& change = saved->membership_change();
+    const EventOrder order = compare_with_change(event, *saved);
+    follows_later_change |= order == EventOrder::after_change;
+    if (change.channel() == channel) {
+      if (order != EventOrder::before_change) {
+        if (follows_later_change) break;
+        return unknown;
+      }
+      is_member = !change.is_member() && !is_bug_planted("removal_skips_event");
+    }
+    version = &change.previous_version();
   }
-  return relation;
+  return is_member ? inside : outside;
 }
 
-// A client chooses the positions that it resumes from, so an event may precede every observation.
-// The saved time of the join then decides.
-AudienceRelation MembershipHistory::compare_with_join(const Memberships& memberships,
-                                                      const EventWindow::Entry& entry) {
-  const proto::Event& event = entry.event.event();
-  const auto membership = memberships.find(event.channel());
-  if (membership == memberships.end()) return outside;
-  const std::int64_t join_time_us = membership->second.join_world_time_us;
-  const auto& [start, end] = membership->second.join;
-  if (start && start->includes_event(entry)) return outside;
-  if (event.world_time_us() == join_time_us) return inside;  // The join's transaction emitted it.
-  // An outage of the log can delay the save by seconds, or set its clock back.
-  const std::int64_t save_time_us = std::max(event.world_time_us(), entry.event.world_time_us());
-  if (end.precedes_event(entry))
-    return save_time_us >= join_time_us - max_clock_offset_us ? inside : unknown;
-  const bool are_clocks_comparable = !start ||
-                                     std::max(start->time, Instant{entry.earliest_time}) >=
-                                         end.time - max_clock_ordered_interval ||
-                                     (start->is_in_shard_of(entry) && end.is_in_shard_of(entry));
-  return are_clocks_comparable && save_time_us >= join_time_us ? inside : unknown;
-}
-
-std::uint64_t MembershipHistory::get_settled_removal_count(Instant now) const {
-  const auto first_recent = std::ranges::partition_point(removals_, [&](const Removal& removal) {
-    return removal.interval.end.time <= now - event_retention;
+bool MembershipHistory::follows_bound(const proto::FeedEvent& event, std::uint64_t number) const {
+  return std::ranges::any_of(std::views::reverse(bounds_), [&](const VersionBound& bound) {
+    return bound.number == number && follows_position(event, bound.shard, bound.index);
   });
-  return first_recent == removals_.end() ? removal_count_.value_or(0)
-                                         : first_recent->previous_removal_count;
 }
 
-std::int64_t MembershipHistory::get_settled_join_time_us() const {
-  std::int64_t time_us = 0;
-  for (const auto& [channel, membership] : memberships_) {
-    if (!membership.join.start ||
-        membership.join.end.time <= confirmed_point_.value_or(FeedPoint{}).time)
-      time_us = std::max(time_us, membership.join_world_time_us);
-  }
-  return time_us;
+// The copy may have come through a faster feed than the relay of a borrower's stream.
+bool MembershipHistory::is_in_transit(const proto::MembershipVersion& version) const {
+  const ShardId shard{version.shard()};
+  return shard != confirmed_point_->shard && store_.get_dropped_index(get_city_stream(shard)) <
+                                                 get_known_index(version.barrier_indexes(), shard);
+}
+
+bool MembershipHistory::follows_missing_change(const proto::FeedEvent& event,
+                                               const proto::MembershipVersion& version) const {
+  const ShardId shard{event.shard()};
+  const LogIndex index{event.index()};
+  const LogIndex barrier_index = get_known_index(version.barrier_indexes(), shard);
+  if (index <= barrier_index) return false;
+  if (shard != ShardId{version.shard()}) return barrier_index != LogIndex{};
+  return !is_in_transit(version) && index > store_.get_dropped_index(get_city_stream(shard));
 }
 
 }  // namespace nimbara::gateway

@@ -1,71 +1,56 @@
-// The channel memberships that one session has observed, with the bounds of each join and removal.
+// Decides from log positions alone whether a session's character was in a channel at an event.
 #pragma once
 
-#include <map>
-#include <vector>
+#include <deque>
 
 #include "gateway/events/audience.h"
+#include "gateway/mirror/event_store.h"
 #include "protocol/game.pb.h"
 
 namespace nimbara::gateway {
 
 class MembershipHistory {
  public:
-  // The arguments are the previous connection's settled values.
-  void resume_after(std::uint64_t removal_count, std::int64_t join_time_us) {
-    removal_count_ = removal_count;
-    resumed_join_time_us_ = join_time_us;
-  }
+  // The version with this number was saved at or before the event index `index` of `shard`.
+  struct VersionBound {
+    std::uint64_t number = 0;
+    ShardId shard{};
+    LogIndex index{};
+  };
+
+  explicit MembershipHistory(const EventStore& store) : store_(store) {}
+
+  // Requires that a gateway has established `bound`, and that no copy has been observed yet.
+  void resume_after(const VersionBound& bound) { bounds_ = {bound}; }
   // Requires that `character` has its controller sections.
-  void observe_character(const RootCopy& character, Instant now);
+  void observe_character(const RootCopy& character);
 
   // `entry` is an event of a channel other than broadcast_channel.
   [[nodiscard]] AudienceRelation find_relation(const EventWindow::Entry& entry) const;
-  // Returns the number of removals that precede every retained event. The next gateway has observed
-  // none of the later ones, and learns from the difference that they exist.
-  [[nodiscard]] std::uint64_t get_settled_removal_count(Instant now) const;
-  // Returns the latest world time of a join whose concurrent events are no longer pending.
-  [[nodiscard]] std::int64_t get_settled_join_time_us() const;
+  // Returns the earliest bound of the latest version, for the next gateway.
+  [[nodiscard]] VersionBound get_latest_bound() const;
 
   // A service character joins the area audiences of the character that it spectates.
-  [[nodiscard]] ObjectId get_spectated_id() const { return spectated_id_; }
+  [[nodiscard]] ObjectId get_spectated_id() const { return ObjectId{state_.spectated()}; }
   // The spectated id was saved after this time.
   [[nodiscard]] Instant get_spectate_time() const { return spectate_time_; }
 
  private:
-  // A change was saved after `start`, and at or before `end`.
-  struct ChangeInterval {
-    std::optional<FeedPoint> start;  // Absent for a change before the first observation.
-    FeedPoint end;
-  };
-  struct Membership {
-    std::int64_t join_world_time_us = 0;
-    ChangeInterval join;
-  };
-  using Memberships = std::map<std::string, Membership>;  // By channel.
-  // The removals between two observations.
-  struct Removal {
-    ChangeInterval interval;
-    std::uint64_t previous_removal_count = 0;
-    Memberships ended_memberships;
-    bool has_unobserved_membership = false;  // Its channel is unknown.
-  };
+  void add_bound(const FeedPoint& point);
+  [[nodiscard]] bool follows_bound(const proto::FeedEvent& event, std::uint64_t number) const;
+  // Returns whether the change to `version`, which the store lacks, has yet to arrive.
+  [[nodiscard]] bool is_in_transit(const proto::MembershipVersion& version) const;
+  [[nodiscard]] bool follows_missing_change(const proto::FeedEvent& event,
+                                            const proto::MembershipVersion& version) const;
 
-  void update_memberships(const proto::ControllerState& state, const ChangeInterval& interval);
-  void add_removal(Removal removal);
-  // Ignores any removal.
-  [[nodiscard]] static AudienceRelation compare_with_join(const Memberships& memberships,
-                                                          const EventWindow::Entry& entry);
-
+  const EventStore& store_;
+  ObjectId character_id_{};
   std::shared_ptr<const proto::ObjectData> observed_data_;
-  std::optional<FeedPoint> confirmed_point_;  // memberships_ has every change up to this point.
+  proto::ControllerState state_;              // That of observed_data_.
+  std::optional<FeedPoint> confirmed_point_;  // state_ has every change up to this point.
   Instant copy_time_ = Instant::min();        // The latest confirmed time of an observed copy.
   std::uint32_t loan_count_ = 0;
-  std::optional<std::uint64_t> removal_count_;  // Absent before a new session's first observation.
-  std::int64_t resumed_join_time_us_ = INT64_MAX;
-  Memberships memberships_;
-  std::vector<Removal> removals_;  // Oldest first.
-  ObjectId spectated_id_{};
+  std::deque<VersionBound> bounds_;  // Oldest first.
   Instant spectate_time_ = Instant::min();
 };
 

@@ -5,10 +5,9 @@
 // which may then have skipped a state. The shard's later events wait meanwhile.
 //
 // The client gets the gap flag instead of the event if the trail is lost: the leader has restarted,
-// the character's former shard is silent for 3 s, or the shard has dropped its trails because its
-// wall clock and the world clock moved apart. After an outage the world clocks of two shards can
-// disagree. The client then gets the flag if the character's shard is behind, or if the character
-// entered or left the area within the difference.
+// or the character's former shard has not sent its part along and is silent for 3 s. It also gets
+// the flag if the character entered or left the area of another shard's event while neither the
+// log positions nor the world clocks order the two, as after an outage.
 #include "gateway/events/position_history.h"
 
 #include <algorithm>
@@ -39,7 +38,7 @@ void PositionHistory::start_round(Instant now, Duration slot_duration) {
 }
 
 std::optional<Tick> PositionHistory::observe_viewpoint(const RootCopy& viewpoint) {
-  awaited_time_.reset();
+  awaited_range_.reset();
   return path_.add_pose(viewpoint, round_time_, slot_duration_);
 }
 
@@ -59,35 +58,43 @@ AudienceRelation PositionHistory::find_relation(const EventWindow::Entry& entry,
     const Pose& pose = viewpoint.object.pose;
     return is_in_area(pose.instance, pose.position, area) ? inside : outside;
   }
-  return find_trail_relation(entry, viewpoint.object.id);
+  return find_trail_relation(entry, viewpoint.object);
 }
 
 AudienceRelation PositionHistory::find_trail_relation(const EventWindow::Entry& entry,
-                                                      ObjectId character) {
-  const auto make_save_time = [&](std::int64_t offset_us) {
-    return SaveTime{Instant{entry.time}, entry.event.world_time_us() + offset_us,
-                    ShardId{entry.event.shard()}};
-  };
-  // The margin includes a stay in the event's shard that another shard's clock puts too early.
-  SaveTime start_time = make_save_time(-max_clock_offset_us);
-  // An event's age includes its commit, during which a trail lacks the moves of its record. Only a
-  // trail that is requested after the event's receipt has them.
-  start_time.time += std::chrono::milliseconds{entry.event.age_ms()};
-  if (!trails_.has_trail(character, start_time)) {
-    if (!awaited_time_ || start_time.world_time_us < awaited_time_->world_time_us)
-      awaited_time_ = start_time;
-    return pending;
-  }
+                                                      const Object& viewpoint) {
   const auto is_inside = [&](const TrailStore::Sample* sample) {
     return sample->has_position() &&
            is_in_area(InstanceId{sample->instance()}, from_proto(sample->position()),
                       entry.event.event().area());
   };
-  const auto [samples, is_complete, is_time_precise] =
-      trails_.find_candidates(character, make_save_time(0));
-  if (std::ranges::none_of(samples, is_inside)) return is_complete ? outside : unknown;
-  return is_time_precise || (is_complete && std::ranges::all_of(samples, is_inside)) ? inside
-                                                                                     : unknown;
+  // Only the clocks of an outage make the whole trail necessary.
+  for (const std::int64_t start_time_us :
+       {entry.event.world_time_us() - max_clock_offset_us, std::int64_t{0}}) {
+    if (!require_trail(entry, viewpoint, start_time_us)) return pending;
+    using enum TrailStore::Evidence;
+    for (const TrailStore::Evidence evidence : {positions, positions_and_times}) {
+      const auto [samples, is_complete, are_simultaneous] =
+          trails_.find_candidates(viewpoint.id, entry, evidence);
+      if (are_simultaneous && std::ranges::any_of(samples, is_inside)) return inside;
+      if (is_complete && std::ranges::all_of(samples, is_inside)) return inside;
+      if (is_complete && std::ranges::none_of(samples, is_inside)) return outside;
+    }
+  }
+  return unknown;
+}
+
+bool PositionHistory::require_trail(const EventWindow::Entry& entry, const Object& viewpoint,
+                                    std::int64_t start_time_us) {
+  // An event's age includes its commit, during which a trail lacks the moves of its record. Only a
+  // trail that is requested after the event's receipt has them.
+  const TrailRange range{start_time_us,
+                         Instant{entry.time} + std::chrono::milliseconds{entry.event.age_ms()},
+                         viewpoint.epoch};
+  if (trails_.has_trail(viewpoint.id, range)) return true;
+  if (!awaited_range_ || start_time_us < awaited_range_->start_world_time_us)
+    awaited_range_ = range;
+  return false;
 }
 
 }  // namespace nimbara::gateway

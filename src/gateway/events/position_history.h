@@ -19,19 +19,24 @@ class PositionHistory {
   // `entry` is an area event, and `viewpoint` is the argument of the latest observe_viewpoint.
   [[nodiscard]] AudienceRelation find_relation(const EventWindow::Entry& entry,
                                                const RootCopy& viewpoint);
-  // Returns the start of the trail that find_relation has lacked since observe_viewpoint.
-  [[nodiscard]] const std::optional<SaveTime>& get_awaited_time() const { return awaited_time_; }
+  // Returns the part of the trail that find_relation has lacked since observe_viewpoint.
+  [[nodiscard]] const std::optional<TrailRange>& get_awaited_range() const {
+    return awaited_range_;
+  }
 
  private:
   [[nodiscard]] AudienceRelation find_trail_relation(const EventWindow::Entry& entry,
-                                                     ObjectId character);
+                                                     const Object& viewpoint);
+  // Returns whether the store has the trail from start_time_us on, and otherwise awaits it.
+  [[nodiscard]] bool require_trail(const EventWindow::Entry& entry, const Object& viewpoint,
+                                   std::int64_t start_time_us);
 
   const TrailStore& trails_;
   ViewpointPath path_;
   Instant round_time_ = Instant::max();
   Duration slot_duration_{};
   Instant recent_time_;  // At an area's edge, the present position decides the events after it.
-  std::optional<SaveTime> awaited_time_;
+  std::optional<TrailRange> awaited_range_;
 };
 
 }  // namespace nimbara::gateway

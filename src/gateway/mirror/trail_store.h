@@ -10,11 +10,11 @@
 
 namespace nimbara::gateway {
 
-// When an event was saved, on this gateway's clock and on the world clock of its shard.
-struct SaveTime {
-  Instant time;
-  std::int64_t world_time_us = 0;
-  ShardId shard{};
+// The part of a trail that a caller needs.
+struct TrailRange {
+  std::int64_t start_world_time_us = 0;
+  Instant end_time;  // On this gateway's clock.
+  Epoch epoch{};     // That of a copy of the character that is current at end_time.
 };
 
 // The const methods are thread-safe.
@@ -26,18 +26,27 @@ class TrailStore {
     proto::ToReplica message;
   };
 
-  // Returns whether the replies cover `time`, even if an earlier stay is still being fetched.
-  [[nodiscard]] bool has_trail(ObjectId character, SaveTime time) const;
-  // The samples that may have been current at the time of an event.
+  // Returns whether the replies cover `range`, even if an earlier stay is still being fetched.
+  [[nodiscard]] bool has_trail(ObjectId character, const TrailRange& range) const;
+  // The samples that may have been current when an event was saved.
   struct Candidates {
     std::vector<const Sample*> samples;  // Latest first.
-    bool is_complete = false;            // False if the log lacks an earlier candidate.
-    bool is_time_precise = true;         // The event's time is known to within 0.25 s.
+    bool is_complete = false;            // False if an earlier candidate is missing.
+    // They differ only within the event's record or world time, so each of them counts.
+    bool are_simultaneous = true;
   };
+  // Log positions order an event against every sample of its own shard, but against another shard's
+  // only as far as its leader knew that log. World times then order the later ones.
+  enum class Evidence : std::uint8_t { positions, positions_and_times };
   // Requires has_trail.
-  [[nodiscard]] Candidates find_candidates(ObjectId character, SaveTime time) const;
+  [[nodiscard]] Candidates find_candidates(ObjectId character, const EventWindow::Entry& entry,
+                                           Evidence evidence) const;
+  struct RoutePoint {
+    Vector3 position;
+    Instant arrival_time;  // On this gateway's clock.
+  };
   struct Route {
-    std::vector<Vector3> positions;
+    std::vector<RoutePoint> points;
     std::int64_t start_time_us = INT64_MAX;  // The time of the earliest sample.
     std::int64_t end_time_us = 0;            // The time of the latest sample.
   };
@@ -46,15 +55,18 @@ class TrailStore {
 
   // Call it repeatedly until has_trail, and send what it returns. `shard` has the character.
   [[nodiscard]] std::optional<OutgoingRequest> request_trail(ObjectId character, ShardId shard,
-                                                             SaveTime time, Instant now);
+                                                             const TrailRange& range, Instant now);
   // Returns the request for the stay before the reply's, if the trail needs it. Send it at once.
   std::optional<OutgoingRequest> handle_reply(const proto::TrailReply& reply, Instant now);
   void expire_trails(Instant now);
 
  private:
-  // The part of a trail in one shard. Its times compare only on that shard's world clock.
+  // The part of a trail in one shard.
   struct Stay {
-    SaveTime reply_time;
+    ShardId shard{};
+    Instant reply_time;
+    std::int64_t reply_world_time_us = 0;
+    LogIndex clock_step_index{};  // As in TrailReply.
     std::vector<Sample> samples;  // Latest first.
   };
   struct Trail {
@@ -64,9 +76,15 @@ class TrailStore {
     // The shard of that stay; absent when the trail is complete.
     std::optional<ShardId> pending_shard;
     Instant resend_time = Instant::min();
-    std::vector<Stay> stays;  // Latest first.
+    std::vector<Stay> stays;    // Latest first.
+    Epoch epoch{};              // That of the TrailRange.
+    bool has_departed = false;  // The character had left the latest stay's shard at its reply.
   };
 
+  // Returns the latest time on the clock of `stay` at which the event may have been saved, or
+  // nothing unless the event's world time is the earliest one.
+  [[nodiscard]] static std::optional<std::int64_t> find_max_time_us(
+      const Trail& trail, const Stay& stay, const EventWindow::Entry& entry);
   [[nodiscard]] static std::optional<OutgoingRequest> take_due_request(Trail& trail, Instant now);
 
   HashMap<ObjectId, Trail> trails_;

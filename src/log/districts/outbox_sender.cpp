@@ -40,8 +40,9 @@ bool OutboxSender::Destination::has_window() const {
              max_unacknowledged_byte_count;
 }
 
-OutboxSender::OutboxSender(const Authority& authority, ShardLinks& links, RecordProposer& proposer)
-    : authority_(authority), links_(links), proposer_(proposer) {
+OutboxSender::OutboxSender(const Authority& authority, ShardLinks& links, RecordProposer& proposer,
+                           const CharacterTrails& trails)
+    : authority_(authority), links_(links), proposer_(proposer), trails_(trails) {
   std::set<ShardId> shards;
   for (const auto& [key, group] : transfers_.sealed_groups) shards.insert(key.destination);
   for (const auto& [key, message] : transfers_.forwarded_messages) shards.insert(key.destination);
@@ -140,7 +141,8 @@ void OutboxSender::send_imports(ShardId shard, Destination& destination, Instant
     write_outbox_position(shard, now, import);
     if (is_bug_planted("outbox_dropped_before_import"))
       propose_release(shard, make_release(import));
-    destination.unacknowledged_byte_counts.push_back(import.ByteSizeLong());
+    trails_.export_trails(message);
+    destination.unacknowledged_byte_counts.push_back(message.ByteSizeLong());
     destination.planted_unseal_time =
         std::min(destination.planted_unseal_time, now + planted_unseal_timeout);
     links_.send(shard, std::move(message));

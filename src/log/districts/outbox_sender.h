@@ -5,6 +5,7 @@
 #include <map>
 #include <variant>
 
+#include "log/feed/character_trails.h"
 #include "log/peers/shard_links.h"
 #include "log/pipeline/record_proposer.h"
 
@@ -12,7 +13,8 @@ namespace nimbara::shard {
 
 class OutboxSender {
  public:
-  OutboxSender(const Authority& authority, ShardLinks& links, RecordProposer& proposer);
+  OutboxSender(const Authority& authority, ShardLinks& links, RecordProposer& proposer,
+               const CharacterTrails& trails);
 
   void handle_applied(const ApplyResult& result);
   // Starts over with everything that the outbox has for `shard`.
@@ -56,6 +58,7 @@ class OutboxSender {
   const TransferState& transfers_ = authority_.get_metadata().transfers;
   ShardLinks& links_;
   RecordProposer& proposer_;
+  const CharacterTrails& trails_;
   std::map<ShardId, Destination> destinations_;
 };
 

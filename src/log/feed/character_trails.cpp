@@ -1,7 +1,7 @@
 #include "log/feed/character_trails.h"
 
+#include "authority/state/event_position.h"
 #include "protocol/codec/conversions.h"
-#include "protocol/codec/districts.h"
 #include "protocol/codec/event_window.h"
 
 namespace nimbara::shard {
@@ -9,7 +9,12 @@ namespace {
 
 constexpr Duration trail_retention = event_retention + 5s;
 constexpr Duration expiry_interval = 1s;
-constexpr std::int64_t max_clock_step_us = 250'000;  // The tolerance of an area's audience.
+constexpr std::int64_t max_clock_step_us = 50'000;
+// Between two records. If the world clock has advanced by less, only the wall clock has stepped.
+constexpr std::int64_t min_jump_interval_us = 150'000;
+// An import's transit, beyond which its source's clock may be behind.
+constexpr std::int64_t max_import_delay_us = 500'000;
+constexpr std::size_t max_exported_byte_count = std::size_t{64} << 10U;  // In one import.
 
 bool is_online_character(const Object& object) {
   return (object.layers & proto::LAYER_COARSE) != 0 && object.data->has_input();
@@ -18,8 +23,13 @@ bool is_online_character(const Object& object) {
 }  // namespace
 
 void CharacterTrails::handle_applied(const proto::Record& record, const ApplyResult& result) {
-  observe_clocks(record.wall_time_us(), record.world_time_us());
   const std::int64_t time_us = authority_.get_metadata().world_time_us;
+  const Clocks clocks{record.wall_time_us(), time_us};
+  if (has_clock_step(clocks, record.is_leader_start())) {
+    clock_step_index_ = get_event_index(authority_.get_metadata());
+    clock_step_time_us_ = time_us;
+  }
+  clocks_ = clocks;
   // A loop of lookups alone keeps several cache misses in flight.
   for (const ApplyResult::Change& change : result.changes) {
     const auto entry = trails_.find(change.id);
@@ -47,51 +57,104 @@ void CharacterTrails::handle_applied(const proto::Record& record, const ApplyRes
 
 void CharacterTrails::handle_state_replaced() {
   trails_.clear();
+  clocks_.reset();
   for (const Object& object : authority_.get_store().get_elements()) {
     if (is_online_character(object)) trails_[object.id].add_sample(make_sample(object));
   }
 }
 
-void CharacterTrails::observe_clocks(std::int64_t wall_time_us, std::int64_t world_time_us) {
-  if (world_time_us <= 0 || wall_time_us < world_time_us) return;  // No valid timestamps.
-  if (has_clock_step(wall_time_us - world_time_us)) handle_state_replaced();
-  clock_offset_us_ = wall_time_us - world_time_us;
+void CharacterTrails::handle_leader_start(std::int64_t wall_time_us, std::int64_t world_time_us) {
+  if (!has_clock_step({wall_time_us, world_time_us}, /*is_leader_start=*/true)) return;
+  clock_step_index_ = get_successor(get_event_index(authority_.get_metadata()));
+  clock_step_time_us_ = world_time_us;
 }
 
-// A city with one shard never compares two world clocks.
-bool CharacterTrails::has_clock_step(std::int64_t offset_us) const {
-  const auto& definition = authority_.get_metadata().definition;
-  return std::abs(offset_us - clock_offset_us_.value_or(offset_us)) > max_clock_step_us &&
-         definition && get_shard_count(*definition) > 1;
+// Within a leadership the world clock can only jump forward.
+bool CharacterTrails::has_clock_step(Clocks clocks, bool is_leader_start) const {
+  if (!clocks_) return is_leader_start;
+  const auto subtract = [](std::int64_t left, std::int64_t right) {
+    return static_cast<double>(left) - static_cast<double>(right);  // A record may have any time.
+  };
+  const double interval_us = subtract(clocks.world_time_us, clocks_->world_time_us);
+  const double step_us = interval_us - subtract(clocks.wall_time_us, clocks_->wall_time_us);
+  return is_leader_start ? std::abs(step_us) > max_clock_step_us
+                         : step_us > max_clock_step_us && interval_us > min_jump_interval_us;
 }
 
 proto::TrailReply CharacterTrails::answer_request(const proto::TrailRequest& request,
                                                   std::int64_t wall_time_us,
                                                   std::int64_t world_time_us) const {
+  proto::TrailReply reply = make_reply(request);
+  reply.set_world_time_us(world_time_us);
+  if (has_clock_step({wall_time_us, world_time_us}, /*is_leader_start=*/false))
+    reply.set_clock_step_index(to_number(get_event_index(authority_.get_metadata())) + 1);
+  return reply;
+}
+
+void CharacterTrails::export_trails(proto::ShardMessage& message) const {
+  std::size_t byte_count = 0;
+  for (const proto::SealedGroup& group : message.import_entries().groups()) {
+    for (const proto::Object& object : group.objects()) {
+      if (object.layers() == 0 || !object.data().has_input()) continue;
+      proto::TrailRequest request;
+      request.set_character(object.id());
+      request.set_before_epoch(object.epoch());
+      proto::TrailReply reply = make_reply(request);
+      byte_count += reply.ByteSizeLong();
+      if (byte_count > max_exported_byte_count) return;
+      if (!reply.samples().empty()) *message.add_trails() = std::move(reply);
+    }
+  }
+}
+
+void CharacterTrails::import_trails(proto::ShardMessage& message, std::int64_t world_time_us) {
+  if (message.world_time_us() < world_time_us - max_import_delay_us) return;
+  for (proto::TrailReply& trail : *message.mutable_trails()) {
+    trail.set_world_time_us(world_time_us);
+    const std::pair key(ObjectId{trail.request().character()},
+                        Epoch{trail.request().before_epoch()});
+    imported_trails_[key] = std::move(trail);
+  }
+}
+
+proto::TrailReply CharacterTrails::make_reply(const proto::TrailRequest& request) const {
+  const ObjectId character{request.character()};
   proto::TrailReply reply;
   *reply.mutable_request() = request;
-  reply.set_world_time_us(world_time_us);
-  const auto entry = trails_.find(ObjectId{request.character()});
-  if (entry == trails_.end() || has_clock_step(wall_time_us - world_time_us)) return reply;
+  reply.set_shard(authority_.get_metadata().definition->shard());
+  reply.set_clock_step_index(to_number(clock_step_index_));
+  reply.set_has_departed(authority_.get_store().find(character) == nullptr);
+  const auto entry = trails_.find(character);
+  if (entry == trails_.end()) return reply;
   const std::vector<TrailSample> samples = entry->second.decode_samples();
   for (const TrailSample& sample : std::views::reverse(samples)) {
     if (sample.epoch >= Epoch{request.before_epoch()}) continue;
     proto::TrailReply::Sample& message = *reply.add_samples();
     message.set_world_time_us(sample.world_time_us);
+    message.set_index(to_number(sample.index));
     message.set_instance(to_number(sample.instance));
     if (sample.position) *message.mutable_position() = to_proto(*sample.position);
     if (sample.world_time_us <= request.start_world_time_us()) break;
     if (!sample.source_shard) continue;
     reply.set_source_shard(to_number(*sample.source_shard));
     reply.set_import_epoch(to_number(sample.epoch));
+    if (const auto stay = imported_trails_.find({character, sample.epoch});
+        stay != imported_trails_.end()) {
+      (*reply.add_earlier_stays() = stay->second).clear_earlier_stays();
+      reply.mutable_earlier_stays()->MergeFrom(stay->second.earlier_stays());
+    }
     break;
   }
   return reply;
 }
 
 TrailSample CharacterTrails::make_sample(const Object& character) const {
-  return {authority_.get_metadata().world_time_us, character.epoch, character.pose.instance,
-          character.pose.position};
+  return {authority_.get_metadata().world_time_us,
+          character.epoch,
+          character.pose.instance,
+          character.pose.position,
+          std::nullopt,
+          get_event_index(authority_.get_metadata())};
 }
 
 Trail& CharacterTrails::get_trail(const ApplyResult::Change& change, Epoch epoch) {
@@ -124,6 +187,13 @@ void CharacterTrails::expire_samples() {
   const std::int64_t time_us = authority_.get_metadata().world_time_us;
   next_expiry_time_us_ = time_us + to_microseconds(expiry_interval);
   const std::int64_t start_time_us = time_us - to_microseconds(trail_retention);
+  if (clock_step_time_us_ < start_time_us) clock_step_index_ = {};
+  std::erase_if(imported_trails_,
+                [&](const auto& entry) { return entry.second.world_time_us() < start_time_us; });
+  for (auto& [key, trail] : imported_trails_) {
+    auto& stays = *trail.mutable_earlier_stays();
+    while (!stays.empty() && stays.rbegin()->world_time_us() < start_time_us) stays.RemoveLast();
+  }
   boost::unordered::erase_if(trails_, [&](auto& entry) {
     Trail& trail = entry.second;
     trail.expire_samples(start_time_us);

@@ -4,7 +4,7 @@
 
 #include "authority/apply/authority.h"
 #include "log/feed/trail.h"
-#include "protocol/peer.pb.h"
+#include "protocol/shard.pb.h"
 
 namespace nimbara::shard {
 
@@ -16,16 +16,27 @@ class CharacterTrails {
 
   void handle_applied(const proto::Record& record, const ApplyResult& result);
   void handle_state_replaced();
-  // Restarts the trails if the world clock has stopped or jumped since the previous call. A gateway
-  // could not order the earlier samples against the events of another shard.
-  void observe_clocks(std::int64_t wall_time_us, std::int64_t world_time_us);
+  // The times are the new leader's. A gateway can't compare the times of the samples before a stop
+  // or a jump of the world clock with those of another shard's events.
+  void handle_leader_start(std::int64_t wall_time_us, std::int64_t world_time_us);
   // The times are the leader's current ones, which may be long after the latest record's.
   [[nodiscard]] proto::TrailReply answer_request(const proto::TrailRequest& request,
                                                  std::int64_t wall_time_us,
                                                  std::int64_t world_time_us) const;
+  // Adds the trails of the characters in message.import_entries, so that their destination can
+  // answer for this shard while it is down.
+  void export_trails(proto::ShardMessage& message) const;
+  // For a message of export_trails. `world_time_us` is the leader's current time.
+  void import_trails(proto::ShardMessage& message, std::int64_t world_time_us);
 
  private:
-  [[nodiscard]] bool has_clock_step(std::int64_t offset_us) const;
+  struct Clocks {
+    std::int64_t wall_time_us = 0;
+    std::int64_t world_time_us = 0;
+  };
+
+  [[nodiscard]] bool has_clock_step(Clocks clocks, bool is_leader_start) const;
+  [[nodiscard]] proto::TrailReply make_reply(const proto::TrailRequest& request) const;
   [[nodiscard]] TrailSample make_sample(const Object& character) const;
   // Starts a new trail if `change` is a login.
   [[nodiscard]] Trail& get_trail(const ApplyResult::Change& change, Epoch epoch);
@@ -35,7 +46,11 @@ class CharacterTrails {
   const Authority& authority_;
   HashMap<ObjectId, Trail> trails_;  // None is empty.
   std::int64_t next_expiry_time_us_ = 0;
-  std::optional<std::int64_t> clock_offset_us_;  // Wall time minus world time; never negative.
+  std::optional<Clocks> clocks_;  // Those of the latest record.
+  LogIndex clock_step_index_{};   // As in TrailReply; 0 once the step is older than every trail.
+  std::int64_t clock_step_time_us_ = 0;
+  // The stays before an import, by the character and its sealed epoch. Only a leader gets them.
+  std::map<std::pair<ObjectId, Epoch>, proto::TrailReply> imported_trails_;
 };
 
 }  // namespace nimbara::shard

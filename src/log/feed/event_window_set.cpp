@@ -12,12 +12,10 @@ void EventWindowSet::set_clock(const EventClock& clock) {
 }
 
 void EventWindowSet::merge_batch(const proto::EventBatch& batch) {
+  if (follows_lost_batch(batch)) return;
   const EventStream stream{batch.stream()};
-  EventWindow& window = windows_[stream];
-  // A batch is lost only with a leadership or a connection, after which the sender repeats all.
-  if (LogIndex{batch.previous_index()} > window.get_last_index()) return;
   ++revision_;
-  window.merge_batch(batch, get_time(stream));
+  windows_[stream].merge_batch(batch, get_time(stream));
 }
 
 void EventWindowSet::record_gap(LogIndex log_index) {
@@ -25,6 +23,16 @@ void EventWindowSet::record_gap(LogIndex log_index) {
   for (const EventStream stream : {get_area_stream(clock_.shard), get_city_stream(clock_.shard)}) {
     windows_[stream].record_gap(get_event_index(log_index), clock_.log_time);
   }
+}
+
+// A batch is lost only with a leadership or a connection, after which the sender repeats all.
+bool EventWindowSet::follows_lost_batch(const proto::EventBatch& batch) const {
+  return LogIndex{batch.previous_index()} > get_last_index(EventStream{batch.stream()});
+}
+
+LogIndex EventWindowSet::get_last_index(EventStream stream) const {
+  const auto window = windows_.find(stream);
+  return window == windows_.end() ? LogIndex{} : window->second.get_last_index();
 }
 
 LogIndex EventWindowSet::get_event_index(LogIndex log_index) const {

@@ -39,6 +39,8 @@ class EventWindowSet {
   [[nodiscard]] const EventWindows& get_windows() const { return windows_; }
   // Rises whenever a window may have gained an event or a gap.
   [[nodiscard]] std::uint64_t get_revision() const { return revision_; }
+  [[nodiscard]] bool follows_lost_batch(const proto::EventBatch& batch) const;
+  [[nodiscard]] LogIndex get_last_index(EventStream stream) const;
   [[nodiscard]] LogIndex get_event_index(LogIndex log_index) const;
   [[nodiscard]] bool is_own_stream(EventStream stream) const;
   // The clock of the window of `stream`.

@@ -26,7 +26,9 @@ RecentEvents::RecentEvents(Environment& environment, const Authority& authority)
 }
 
 void RecentEvents::handle_applied(const proto::Record& record, const ApplyResult& result) {
+  const std::size_t recovery_count = windows_.get_clock().recovery_count;
   advance_clock(measure_elapsed_time(record));
+  if (windows_.get_clock().recovery_count != recovery_count) announce_recovery();
   if (result.verdict != proto::VERDICT_ACCEPTED) return;
   const ShardMetadata& metadata = authority_.get_metadata();
   std::map<EventStream, proto::EventBatch> batches;
@@ -40,6 +42,11 @@ void RecentEvents::handle_applied(const proto::Record& record, const ApplyResult
   TransientPoses poses(record.session_record().batch(), store);
   for (int transaction_index = 0; transaction_index < transactions.size(); ++transaction_index) {
     const proto::Transaction& transaction = transactions[transaction_index];
+    for (const proto::MembershipChange& change : transaction.membership_changes()) {
+      proto::FeedEvent saved = make_feed_event(record, event_count + change.event_count());
+      *saved.mutable_membership_change() = change;
+      *batches[get_city_stream(ShardId{saved.shard()})].add_events() = std::move(saved);
+    }
     for (const proto::Event& event : transaction.events()) {
       const std::uint32_t position = event_count++;
       if (event.audience_case() == proto::Event::AUDIENCE_NOT_SET) continue;
@@ -52,12 +59,8 @@ void RecentEvents::handle_applied(const proto::Record& record, const ApplyResult
       proto::EventBatch& batch =
           batches[has_borrowed_receiver ? get_city_stream(ShardId{metadata.definition->shard()})
                                         : select_stream(event, *metadata.definition)];
-      proto::FeedEvent saved;
-      saved.set_shard(metadata.definition->shard());
-      saved.set_world_time_us(metadata.world_time_us);
-      saved.set_index(to_number(windows_.get_event_index(metadata.index)));
-      saved.set_position(position);
-      // An entry without `event` names, in `actor`, a receiver of the next entry's event.
+      proto::FeedEvent saved = make_feed_event(record, position);
+      // An entry without content names, in `actor`, a receiver of the next entry's event.
       for (const ObjectId receiver : receivers) {
         saved.set_actor(to_number(receiver));
         *batch.add_events() = saved;
@@ -69,6 +72,29 @@ void RecentEvents::handle_applied(const proto::Record& record, const ApplyResult
   }
   for (auto& [stream, batch] : batches) {
     batch.set_stream(to_number(stream));
+    merge_batch(std::move(batch));
+  }
+}
+
+proto::FeedEvent RecentEvents::make_feed_event(const proto::Record& record,
+                                               std::uint32_t position) const {
+  const ShardMetadata& metadata = authority_.get_metadata();
+  proto::FeedEvent saved;
+  saved.set_shard(metadata.definition->shard());
+  saved.set_world_time_us(metadata.world_time_us);
+  saved.set_index(to_number(windows_.get_event_index(metadata.index)));
+  saved.set_position(position);
+  *saved.mutable_known_indexes() = record.known_indexes();
+  return saved;
+}
+
+// A gateway converts the indexes of its feed with the recovery count of these streams.
+void RecentEvents::announce_recovery() {
+  const ShardId shard = windows_.get_clock().shard;
+  for (const EventStream stream : {get_area_stream(shard), get_city_stream(shard)}) {
+    proto::EventBatch batch;
+    batch.set_stream(to_number(stream));
+    batch.set_complete_index(to_number(windows_.get_event_index(LogIndex{})));
     merge_batch(std::move(batch));
   }
 }

@@ -23,6 +23,9 @@ class RecentEvents {
   }
 
  private:
+  [[nodiscard]] proto::FeedEvent make_feed_event(const proto::Record& record,
+                                                 std::uint32_t position) const;
+  void announce_recovery();
   void advance_clock(Duration elapsed_time);
   [[nodiscard]] Duration measure_elapsed_time(const proto::Record& record);
 

@@ -7,7 +7,7 @@ std::vector<TrailSample> Trail::decode_samples() const {
   for (const Block& block : blocks_) {
     samples.push_back(block.first_sample);
     for (std::size_t index = block.begin_index; index < block.end_index; ++index) {
-      samples.push_back(apply_delta(samples.back(), block.deltas[index]));
+      samples.push_back(apply_delta(samples.back(), block, index));
     }
   }
   return samples;
@@ -25,8 +25,7 @@ void Trail::expire_samples(std::int64_t time_us) {
   for (; !blocks_.empty(); blocks_.pop_front()) {
     Block& block = blocks_.front();
     for (; block.begin_index < block.end_index; ++block.begin_index) {
-      const TrailSample successor =
-          apply_delta(block.first_sample, block.deltas[block.begin_index]);
+      const TrailSample successor = apply_delta(block.first_sample, block, block.begin_index);
       if (successor.world_time_us > time_us) return;
       block.first_sample = successor;
     }
@@ -35,24 +34,30 @@ void Trail::expire_samples(std::int64_t time_us) {
   }
 }
 
-TrailSample Trail::apply_delta(const TrailSample& sample, Delta delta) {
+TrailSample Trail::apply_delta(const TrailSample& sample, const Block& block,
+                               std::size_t delta_index) {
+  const Delta delta = block.deltas[delta_index];
   const Vector3 displacement{static_cast<std::int32_t>(delta.x), static_cast<std::int32_t>(delta.y),
                              static_cast<std::int32_t>(delta.z)};
-  return {sample.world_time_us + delta.time_us, sample.epoch, sample.instance,
-          *sample.position + displacement};
+  return {sample.world_time_us + delta.time_us,
+          sample.epoch,
+          sample.instance,
+          *sample.position + displacement,
+          std::nullopt,
+          LogIndex{to_number(sample.index) + block.index_deltas[delta_index]}};
 }
 
 bool Trail::try_add_delta(const TrailSample& sample) {
   if (!last_sample_.position || !sample.position) return false;
   Block& block = blocks_.back();
   const Vector3 displacement = *sample.position - *last_sample_.position;
-  // The bit-fields truncate, which the comparison detects.
-  const Delta delta{sample.world_time_us - last_sample_.world_time_us, displacement.x,
-                    displacement.y, displacement.z};
-  if (end_index_ == block.deltas.size() || apply_delta(last_sample_, delta) != sample) {
-    return false;
-  }
-  block.deltas[end_index_] = delta;
+  if (end_index_ == block.deltas.size()) return false;
+  // The fields truncate, which the comparison detects.
+  block.deltas[end_index_] = {sample.world_time_us - last_sample_.world_time_us, displacement.x,
+                              displacement.y, displacement.z};
+  block.index_deltas[end_index_] =
+      static_cast<std::uint16_t>(to_number(sample.index) - to_number(last_sample_.index));
+  if (apply_delta(last_sample_, block, end_index_) != sample) return false;
   block.end_index = ++end_index_;
   return true;
 }

@@ -1,4 +1,4 @@
-// One character's recent positions, at about 10 bytes each.
+// One character's recent positions, at about 12 bytes each.
 #pragma once
 
 #include <array>
@@ -17,6 +17,7 @@ struct TrailSample {
   InstanceId instance{};
   std::optional<Vector3> position;      // Absent while the character is offline.
   std::optional<ShardId> source_shard;  // Present for an import.
+  LogIndex index{};                     // The event index of its record.
   bool operator==(const TrailSample&) const = default;
 };
 
@@ -31,6 +32,7 @@ class Trail {
   [[gnu::always_inline]] void prefetch_end() const {
     __builtin_prefetch(&blocks_.back().end_index, 1);
     __builtin_prefetch(blocks_.back().deltas.data() + end_index_, 1);
+    __builtin_prefetch(blocks_.back().index_deltas.data() + end_index_, 1);
   }
   void add_sample(const TrailSample& sample);
   // Removes the oldest sample as long as its successor is not after `time_us`.
@@ -49,9 +51,11 @@ class Trail {
     std::uint8_t begin_index = 0;
     std::uint8_t end_index = 0;
     std::array<Delta, 31> deltas;
+    std::array<std::uint16_t, 31> index_deltas;  // Parallel to `deltas`.
   };
 
-  [[nodiscard]] static TrailSample apply_delta(const TrailSample& sample, Delta delta);
+  [[nodiscard]] static TrailSample apply_delta(const TrailSample& sample, const Block& block,
+                                               std::size_t delta_index);
   [[nodiscard]] bool try_add_delta(const TrailSample& sample);
 
   std::list<Block> blocks_;

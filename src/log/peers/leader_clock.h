@@ -1,5 +1,9 @@
-// The world clock as a replica keeps it: the monotonic clock plus an offset.
+// The world clock as a replica keeps it, which is the monotonic clock plus an offset, and its
+// vector clock of the shards' logs.
 #pragma once
+
+#include <span>
+#include <vector>
 
 #include "coordinator/windowed_maximum.h"
 
@@ -19,6 +23,7 @@ class LeaderClock {
     const Duration min_offset = compute_offset(now, last_world_time_us);
     offset_ = std::max(min_offset, estimates_.get_maximum().value_or(min_offset));
     estimates_ = coordinator::WindowedMaximum{estimate_window};
+    known_indexes_.clear();  // A known index proves that `offset_` has followed that shard's.
     estimates_.add_sample(now, offset_);
   }
 
@@ -28,6 +33,16 @@ class LeaderClock {
     if (compute_offset(now, world_time_us) <= offset_) return;
     offset_ = compute_offset(now, world_time_us);
     estimates_.add_sample(now, offset_);
+  }
+
+  // `indexes` has a saved event index for each shard.
+  void merge_known_indexes(std::span<const std::uint64_t> indexes) {
+    known_indexes_.resize(std::max(known_indexes_.size(), indexes.size()));
+    for (std::size_t shard = 0; shard < indexes.size(); ++shard)
+      known_indexes_[shard] = std::max(known_indexes_[shard], indexes[shard]);
+  }
+  [[nodiscard]] const std::vector<std::uint64_t>& get_known_indexes() const {
+    return known_indexes_;
   }
 
   // These two are valid after start_leading.
@@ -45,6 +60,7 @@ class LeaderClock {
 
   coordinator::WindowedMaximum estimates_{estimate_window};
   Duration offset_{};
+  std::vector<std::uint64_t> known_indexes_;
 };
 
 }  // namespace nimbara::shard

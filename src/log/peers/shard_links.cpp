@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "authority/state/cut_verification.h"
+#include "authority/state/event_position.h"
 #include "protocol/codec/districts.h"
 
 namespace nimbara::shard {
@@ -72,6 +73,7 @@ std::optional<proto::ShardMessage> ShardLinks::handle_answer(ConnectionId connec
     return std::nullopt;
   }
   if (precedes_fence(message)) return std::nullopt;
+  answered_shards_.insert(source->shard);
   if (message.is_fenced()) {
     fenced_shards_.insert(source->shard);
   } else {
@@ -115,6 +117,13 @@ bool ShardLinks::check_responsiveness(ShardId shard) {
   return is_other_shard(to_number(shard)) && request_link(shard) &&
          !fenced_shards_.contains(shard) &&
          !is_silent(pool_.get_links().at(shard), environment_.get_time());
+}
+
+bool ShardLinks::is_unreachable(ShardId shard) {
+  const Duration silence = environment_.get_time() - pool_.open_link(shard).message_time;
+  return fenced_shards_.contains(shard) ||
+         silence >=
+             (answered_shards_.contains(shard) ? silence_threshold : timeouts.silence_timeout);
 }
 
 void ShardLinks::send(ShardId shard, proto::ShardMessage message) {
@@ -175,7 +184,13 @@ std::string ShardLinks::parse_message(const std::string& bytes, proto::ShardMess
     return fmt::format("world_time_us is {}; expected 0 to {}", message.world_time_us(),
                        max_world_time_us);
   }
+  if (std::cmp_greater(message.known_indexes_size(), get_shard_count(definition))) {
+    return fmt::format("known_indexes has {} elements; expected at most {}",
+                       message.known_indexes_size(), get_shard_count(definition));
+  }
   clock_.advance_to(environment_.get_time(), message.world_time_us());
+  clock_.merge_known_indexes(
+      {message.known_indexes().data(), static_cast<std::size_t>(message.known_indexes_size())});
   return {};
 }
 
@@ -196,6 +211,14 @@ std::string ShardLinks::serialize_message(ShardId destination, proto::ShardMessa
   const proto::ObserveShard position = get_served_position(authority_.get_metadata());
   message.set_term(position.term());
   message.set_index(position.index());
+  if (message.has_ping() || message.has_pong() || message.has_import_entries() ||
+      message.has_events() || message.has_saved_event_barrier()) {
+    auto& indexes = *message.mutable_known_indexes();
+    indexes.Assign(clock_.get_known_indexes().begin(), clock_.get_known_indexes().end());
+    indexes.Resize(static_cast<int>(get_shard_count(*authority_.get_metadata().definition)), 0);
+    indexes.Set(static_cast<int>(message.source_shard()),
+                to_number(get_event_index(authority_.get_metadata())));
+  }
   return message.SerializeAsString();
 }
 
@@ -252,7 +275,7 @@ void ShardLinks::check_links(Instant now) {
     }
   }
   acknowledge_partial_messages();
-  pool_.check_links(now);
+  for (const ShardId shard : pool_.check_links(now)) answered_shards_.erase(shard);
   monitor_.check_replicas(pool_.get_layout(), collect_silent_shards());
   for (auto& [shard, link] : pool_.get_links()) send_ping(link);
 }

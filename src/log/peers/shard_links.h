@@ -44,6 +44,9 @@ class ShardLinks {
   bool can_send(ShardId shard);
   // Like request_link, but also false while the link is silent, and for an invalid or fenced shard.
   bool check_responsiveness(ShardId shard);
+  // Dials if necessary. Returns whether the shard is fenced, or has been silent for longer than a
+  // leader change or a first dial takes.
+  [[nodiscard]] bool is_unreachable(ShardId shard);
   // Drops an import unless request_link returns true, and another message unless can_send does.
   void send(ShardId shard, proto::ShardMessage message);
   // `connection` is one that the leader of `shard` has dialled.
@@ -100,7 +103,8 @@ class ShardLinks {
   std::map<ConnectionId, InboundLink> inbound_links_;
   std::set<ShardId> leader_changes_;
   std::map<ShardId, std::uint32_t> min_recovery_counts_;
-  std::set<ShardId> fenced_shards_;  // By their latest answers.
+  std::set<ShardId> answered_shards_;  // Since their links were opened.
+  std::set<ShardId> fenced_shards_;    // By their latest answers.
   Instant next_check_time_;
 };
 

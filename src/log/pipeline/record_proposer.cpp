@@ -18,6 +18,13 @@ std::optional<std::string_view> find_session_record(std::string_view message) {
   return field;
 }
 
+bool is_ordered_across_shards(const proto::Transaction& transaction) {
+  return !transaction.membership_changes().empty() ||
+         std::ranges::any_of(transaction.events(), [](const proto::Event& event) {
+           return event.has_area() || event.has_channel();
+         });
+}
+
 }  // namespace
 
 void RecordProposer::propose(proto::Record record) {
@@ -29,7 +36,12 @@ void RecordProposer::propose_session_record(const proto::SessionRecord& session_
                                             std::string_view message,
                                             const ShardMetadata& metadata) {
   const Instant now = environment_.get_time();
-  std::string bytes = serialize_with_times({}, now);
+  proto::Record record;
+  if (std::ranges::any_of(session_record.batch().transactions(), is_ordered_across_shards)) {
+    record.mutable_known_indexes()->Assign(clock_.get_known_indexes().begin(),
+                                           clock_.get_known_indexes().end());
+  }
+  std::string bytes = serialize_with_times(std::move(record), now);
   const std::optional<std::string_view> received = find_session_record(message);
   append_bytes_field(proto::Record::kSessionRecordFieldNumber,
                      received ? *received : session_record.SerializeAsString(), bytes);

@@ -52,6 +52,8 @@ Dependency classify_message(const proto::ShardMessage& message, const ShardMetad
     case kPlacement:
     case kNodeMoves:
     case kEvents:
+    case kEventBarrierRequest:
+    case kSavedEventBarrier:
     case kDefinitionReport:
     case kRestrictions:
     case kLocationQuery:

@@ -9,14 +9,16 @@ DistrictService::DistrictService(Environment& environment, const Authority& auth
                                  const RecordLog& log, PeerTable& peers, LeaderClock& clock,
                                  RecordProposer& proposer, SessionTable& sessions,
                                  DormantWaker& waker, InputRouter& router, RecentEvents& events,
+                                 CharacterTrails& trails,
                                  const coordinator::Coordinator& coordinator)
     : environment_(environment),
       authority_(authority),
       proposer_(proposer),
       sessions_(sessions),
+      trails_(trails),
       links_(environment, authority, peers, clock),
       definitions_(authority, log, links_, proposer),
-      outbox_(authority, links_, proposer),
+      outbox_(authority, links_, proposer, trails),
       searcher_(environment, authority, links_, proposer),
       targets_(authority, sessions, waker, router, links_, proposer),
       keys_(authority, peers, links_, proposer),
@@ -59,6 +61,11 @@ void DistrictService::handle_world_field_version_request(const Request& request)
                                  request.message.world_field_version_request().request_number());
 }
 
+void DistrictService::handle_event_barrier_request(const Request& request) {
+  barriers_.handle_node_request(sessions_.get_session(request.connection),
+                                request.message.event_barrier_request().request_number());
+}
+
 void DistrictService::handle_shard_message(ConnectionId connection, const std::string& bytes) {
   if (auto request = links_.handle_request(connection, bytes)) {
     record_dependency(*request, authority_.get_metadata(), proposer_, sessions_);
@@ -97,6 +104,8 @@ void DistrictService::handle_link_message(ConnectionId connection, std::string_v
     queries_.handle_shard_page(ShardId{answer->source_shard()}, answer->shard_page());
   } else if (answer->has_previous_reservation()) {
     sequencer_.handle_answer(ShardId{answer->source_shard()}, answer->previous_reservation());
+  } else if (answer->has_saved_event_barrier()) {
+    barriers_.handle_answer(*answer);
   } else if (answer->has_placement() || answer->has_node_moves()) {
     pool_.handle_answer(*answer);
   }
@@ -120,6 +129,7 @@ void DistrictService::subscribe_components(RecordSubscribers& subscribers) {
   subscribers.subscribe(accounting, filler_, {Record::kFillIndexes});
   subscribers.subscribe(before_grants, world_fields_);
   subscribers.subscribe(after_grants, sequencer_);
+  subscribers.subscribe(after_grants, barriers_, {Record::kReadBarrier});
   subscribers.subscribe(after_grants, imports_, {Record::kImportEntries});
   subscribers.subscribe(after_grants, definitions_);
   subscribers.subscribe(after_grants, keys_, {Record::kObserveShard});
@@ -137,21 +147,23 @@ Instant DistrictService::poll(Instant now) {
   const Instant local_deadline =
       std::min({user_migrator_.poll(now), character_reporter_.poll(now), slot_reporter_.poll(now),
                 slots_.poll(now), claims_.poll(now), filler_.poll(now), migrations_.poll(now),
-                queries_.poll(now), sequencer_.poll(now)});
+                queries_.poll(now), sequencer_.poll(now), barriers_.poll(now)});
   if (get_shard_count(*authority_.get_metadata().definition) == 1) return local_deadline;
-  relay_.poll();
-  const Instant deadline =
-      std::min({outbox_.poll(now), pool_.poll(), definitions_.poll(now), world_fields_.poll(now)});
+  const Instant deadline = std::min({relay_.poll(now), outbox_.poll(now), pool_.poll(),
+                                     definitions_.poll(now), world_fields_.poll(now)});
   return std::min({local_deadline, deadline, links_.poll()});
 }
 
 void DistrictService::handle_shard_request(ConnectionId connection, proto::ShardMessage request) {
   const ShardId source{request.source_shard()};
   if (request.has_import_entries()) {
+    trails_.import_trails(request, proposer_.get_world_time_us());
     request.mutable_import_entries()->set_source_shard(to_number(source));
     imports_.handle_import(connection, std::move(*request.mutable_import_entries()));
   } else if (request.has_events()) {
-    relay_.handle_batch(request.events());
+    relay_.handle_message(std::move(request));
+  } else if (request.has_event_barrier_request()) {
+    barriers_.handle_shard_request(connection, source, request.event_barrier_request());
   } else if (request.has_world_fields()) {
     world_fields_.handle_fields(request.world_fields());
   } else if (request.has_world_field_reservation()) {

@@ -8,6 +8,7 @@
 #include "log/directory/slot_reporter.h"
 #include "log/directory/user_migrator.h"
 #include "log/districts/definition_sync.h"
+#include "log/districts/event_barrier_service.h"
 #include "log/districts/event_relay.h"
 #include "log/districts/import_receiver.h"
 #include "log/districts/outbox_sender.h"
@@ -30,7 +31,8 @@ class DistrictService {
   DistrictService(Environment& environment, const Authority& authority, const RecordLog& log,
                   PeerTable& peers, LeaderClock& clock, RecordProposer& proposer,
                   SessionTable& sessions, DormantWaker& waker, InputRouter& router,
-                  RecentEvents& events, const coordinator::Coordinator& coordinator);
+                  RecentEvents& events, CharacterTrails& trails,
+                  const coordinator::Coordinator& coordinator);
 
   void subscribe_components(RecordSubscribers& subscribers);
 
@@ -40,6 +42,7 @@ class DistrictService {
   void handle_key_request(const Request& request);
   void handle_index_request(const Request& request);
   void handle_world_field_version_request(const Request& request);
+  void handle_event_barrier_request(const Request& request);
   // `bytes` is a ToReplica.shard_message.
   void handle_shard_message(ConnectionId connection, const std::string& bytes);
   void handle_disconnect(ConnectionId connection);
@@ -65,6 +68,7 @@ class DistrictService {
   const Authority& authority_;
   RecordProposer& proposer_;
   SessionTable& sessions_;
+  CharacterTrails& trails_;
   ShardLinks links_;
   DefinitionSync definitions_;
   OutboxSender outbox_;
@@ -81,6 +85,7 @@ class DistrictService {
   UserMigrator user_migrator_;
   CharacterReporter character_reporter_;
   EventRelay relay_;
+  EventBarrierService barriers_{environment_, authority_, sessions_, links_, proposer_};
   WorldFieldRelay world_fields_;
   WorldFieldSequencer sequencer_{environment_, authority_, sessions_, links_, proposer_};
   RestrictionRelay restrictions_{authority_, links_};

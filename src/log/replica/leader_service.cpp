@@ -8,7 +8,7 @@ namespace nimbara::shard {
 
 LeaderService::LeaderService(Environment& environment, const Authority& authority, RecordLog& log,
                              PeerTable& peers, LeaderClock& clock, RecentEvents& events,
-                             const RecentGrants& grants, RelayLink& relay,
+                             CharacterTrails& trails, const RecentGrants& grants, RelayLink& relay,
                              const ShardServiceOptions& options, Term term)
     : environment_(environment),
       authority_(authority),
@@ -21,7 +21,7 @@ LeaderService::LeaderService(Environment& environment, const Authority& authorit
       coordinator_(authority, options.coordinator, environment.get_time()),
       router_(authority, sessions_, waker_, coordinator_, clock, relay),
       districts_(environment, authority, log, peers, clock, proposer_, sessions_, waker_, router_,
-                 events, coordinator_),
+                 events, trails, coordinator_),
       growth_(authority, sessions_, districts_.get_restriction_relay(), waker_, options.growth) {
   subscribe_components();
   if (authority.get_metadata().rules_version < newest_rules_version) {

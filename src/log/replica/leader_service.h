@@ -19,7 +19,7 @@ namespace nimbara::shard {
 class LeaderService {
  public:
   LeaderService(Environment& environment, const Authority& authority, RecordLog& log,
-                PeerTable& peers, LeaderClock& clock, RecentEvents& events,
+                PeerTable& peers, LeaderClock& clock, RecentEvents& events, CharacterTrails& trails,
                 const RecentGrants& grants, RelayLink& relay, const ShardServiceOptions& options,
                 Term term);
 

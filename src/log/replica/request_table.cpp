@@ -60,6 +60,7 @@ constexpr RequestType request_types[]{
     {kTargetRequest, nodes, &DistrictService::handle_target_request},
     {kIndexRequest, nodes, &DistrictService::handle_index_request},
     {kWorldFieldVersionRequest, nodes, &DistrictService::handle_world_field_version_request},
+    {kEventBarrierRequest, nodes, &DistrictService::handle_event_barrier_request},
     {kKeyRequest, readers, &DistrictService::handle_key_request, Admission::as_proposal},
 
     {kHello, replicas | readers, &ReplicaHandlers::handle_hello},

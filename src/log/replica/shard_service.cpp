@@ -313,15 +313,15 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
     prober_.cancel_round();
     peer_loss_monitor_.start_leadership();
     clock_.start_leading(environment_.get_time(), metadata.world_time_us);
-    trails_.observe_clocks(to_microseconds(environment_.get_wall_time().time_since_epoch()),
-                           clock_.get_world_time_us(environment_.get_time()));
+    trails_.handle_leader_start(to_microseconds(environment_.get_wall_time().time_since_epoch()),
+                                clock_.get_world_time_us(environment_.get_time()));
     if (shard::is_leader_fenced(metadata, leadership_.term)) {
       state_ = State::fenced;
       fenced_leader_.emplace(environment_, authority_, log_, peers_, clock_, leadership_.term);
     } else {
       state_ = State::leading;
       stages_.start_serving();
-      leader_.emplace(environment_, authority_, log_, peers_, clock_, recent_events_,
+      leader_.emplace(environment_, authority_, log_, peers_, clock_, recent_events_, trails_,
                       recent_grants_, stages_.get_relay(), options_, leadership_.term);
     }
     broadcast_leader_status();

@@ -158,6 +158,7 @@ std::string make_restored_state(const history::CityState::Shard& shard, const Au
   proto::ShardState state = shard.authority.take_snapshot().to_packed_proto();
   apply_restrictions(restrictions, directory, cut_time_us, state);
   erase_personal_data(erased_characters, state);
+  erase_membership_versions(state);
   for (proto::Session& session : *state.mutable_sessions()) session.set_is_closed(true);
   for (proto::District& district : *state.mutable_definition()->mutable_districts()) {
     const std::vector<std::string>& replicas = addresses.at(district.shard());

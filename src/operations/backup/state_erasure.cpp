@@ -12,8 +12,11 @@ using ObjectList = google::protobuf::RepeatedPtrField<proto::Object>;
 
 class StateEraser {
  public:
-  StateEraser(const std::set<ObjectId>& characters, proto::ShardState& state)
-      : characters_(characters), state_(state) {
+  // Returns the new data of an object with the given root, unless it has nothing to erase.
+  using DataEraser = std::function<std::optional<proto::ObjectData>(const Object&, ObjectId)>;
+
+  StateEraser(DataEraser erase_data, proto::ShardState& state)
+      : erase_data_(std::move(erase_data)), state_(state) {
     indexes_.install_definition(state.definition());
     indexes_.load_parts(std::exchange(*state.mutable_index_parts(), {}));
   }
@@ -26,19 +29,12 @@ class StateEraser {
         group = pack_group(std::move(objects)).value();
     }
     erase_records();
-    remove_from_rows(characters_, state_);
     for (proto::SealedGroup& group : *state_.mutable_sealed_groups())
       erase_lists({group.mutable_objects()});
     for (proto::Message& message : *state_.mutable_messages()) erase_message(message);
     for (proto::ForwardedMessage& forwarded : *state_.mutable_forwarded_messages()) {
       if (forwarded.has_message()) erase_message(*forwarded.mutable_message());
     }
-    auto& keys = *state_.mutable_remote_keys();
-    keys.erase(std::remove_if(keys.begin(), keys.end(),
-                              [&](const proto::ClaimKey& key) {
-                                return characters_.contains(ObjectId{key.object()});
-                              }),
-               keys.end());
     indexes_.visit_parts(
         [&](proto::IndexPart part) { *state_.add_index_parts() = std::move(part); });
   }
@@ -54,8 +50,7 @@ class StateEraser {
     for (Object& object : objects) {
       ObjectId root = object.id;
       while (holders.contains(root)) root = holders[root];
-      std::optional<proto::ObjectData> data =
-          game::remove_personal_data(content_, characters_, object, root);
+      std::optional<proto::ObjectData> data = erase_data_(object, root);
       if (!data) continue;
       const Object before = object;
       object.data = std::make_shared<const proto::ObjectData>(std::move(*data));
@@ -99,16 +94,42 @@ class StateEraser {
         [&](const MapPage& page) { state_.add_record_pages(page.encode_page()); });
   }
 
-  const std::set<ObjectId>& characters_;
+  DataEraser erase_data_;
   proto::ShardState& state_;
-  game::Content content_{state_.definition()};
   IndexSet indexes_;
 };
 
 }  // namespace
 
 void erase_personal_data(const std::set<ObjectId>& characters, proto::ShardState& state) {
-  if (!characters.empty()) StateEraser(characters, state).erase_all_copies();
+  if (characters.empty()) return;
+  const game::Content content(state.definition());
+  const auto erase_data = [&](const Object& object, ObjectId root) {
+    return game::remove_personal_data(content, characters, object, root);
+  };
+  StateEraser(erase_data, state).erase_all_copies();
+  remove_from_rows(characters, state);
+  auto& keys = *state.mutable_remote_keys();
+  keys.erase(std::remove_if(keys.begin(), keys.end(),
+                            [&](const proto::ClaimKey& key) {
+                              return characters.contains(ObjectId{key.object()});
+                            }),
+             keys.end());
+}
+
+void erase_membership_versions(proto::ShardState& state) {
+  const auto erase_data = [](const Object& object, ObjectId) -> std::optional<proto::ObjectData> {
+    proto::ControllerState controller;
+    if (!controller.ParseFromString(object.data->controller_state()) ||
+        !controller.has_membership_version()) {
+      return std::nullopt;
+    }
+    controller.clear_membership_version();
+    proto::ObjectData data = *object.data;
+    data.set_controller_state(controller.SerializeAsString());
+    return data;
+  };
+  StateEraser(erase_data, state).erase_all_copies();
 }
 
 }  // namespace nimbara::backup

@@ -10,5 +10,7 @@ namespace nimbara::backup {
 
 // Covers every copy of an object: live, dormant, sealed, lent or in a message.
 void erase_personal_data(const std::set<ObjectId>& characters, proto::ShardState& state);
+// They refer to the former city's logs. Every saved membership precedes the new city's events.
+void erase_membership_versions(proto::ShardState& state);
 
 }  // namespace nimbara::backup

@@ -3,6 +3,8 @@
 // shard's recoveries in the bits above the log index.
 #pragma once
 
+#include <google/protobuf/repeated_field.h>
+
 #include "core/ids.h"
 
 namespace nimbara {
@@ -19,6 +21,14 @@ inline constexpr unsigned log_index_bit_count = 44;
 
 [[nodiscard]] constexpr std::uint64_t get_recovery_count(LogIndex event_index) {
   return to_number(event_index) >> log_index_bit_count;
+}
+
+// `indexes` has an event index for each shard, or omits the last ones. Returns 0 for an omitted
+// one.
+[[nodiscard]] inline LogIndex get_known_index(
+    const google::protobuf::RepeatedField<std::uint64_t>& indexes, ShardId shard) {
+  const auto index = static_cast<int>(to_number(shard));
+  return LogIndex{index >= 0 && index < indexes.size() ? indexes[index] : 0};
 }
 
 }  // namespace nimbara

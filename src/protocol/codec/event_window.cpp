@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/codec/event_index.h"
+
 namespace nimbara {
 namespace {
 
@@ -10,6 +12,11 @@ std::uint32_t to_age_ms(Duration age) {
 }
 
 }  // namespace
+
+bool follows_position(const proto::FeedEvent& event, ShardId shard, LogIndex index) {
+  return ShardId{event.shard()} == shard ? LogIndex{event.index()} > index
+                                         : get_known_index(event.known_indexes(), shard) >= index;
+}
 
 void EventWindow::merge_batch(
     const proto::EventBatch& batch, Duration time, LogIndex complete_index,
@@ -28,6 +35,8 @@ void EventWindow::merge_batch(
   if (dropped_index > std::max(known_index, complete_index)) {
     record_gap(dropped_index, time - std::chrono::milliseconds{batch.dropped_age_ms()});
   }
+  // A cursor must pass a gap that is none, since the next receiver may lack `complete_index`.
+  last_index_ = std::max({last_index_, dropped_index, LogIndex{batch.complete_index()}});
   expire_events(time);
 }
 
@@ -38,6 +47,7 @@ proto::EventBatch EventWindow::make_batch(EventStream stream, LogIndex index, Du
   batch.set_dropped_index(to_number(dropped_index_));
   batch.set_dropped_age_ms(to_age_ms(time - dropped_time_));
   batch.set_previous_index(to_number(index));
+  batch.set_complete_index(to_number(std::min(last_index_, last_index)));
   for (const Entry& entry : get_events_after(index)) {
     if (LogIndex{entry.event.index()} > last_index) break;
     (*batch.add_events() = entry.event).set_age_ms(to_age_ms(time - entry.time));
@@ -47,8 +57,9 @@ proto::EventBatch EventWindow::make_batch(EventStream stream, LogIndex index, Du
 
 void EventWindow::expire_events(Duration time) {
   while (!entries_.empty() && (byte_count_ > max_event_window_byte_count ||
-                               time - entries_.front().time >= event_retention)) {
-    record_gap(LogIndex{entries_.front().event.index()}, entries_.front().time);
+                               time - entries_.front().time >= retention_)) {
+    expired_index_ = LogIndex{entries_.front().event.index()};
+    record_gap(expired_index_, entries_.front().time);
     byte_count_ -= entries_.front().byte_count;
     entries_.pop_front();
   }

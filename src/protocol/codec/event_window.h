@@ -33,8 +33,12 @@ enum class EventStream : std::uint32_t {};
   return to_number(stream) % 2 == 1;
 }
 
-// The events of one stream, within event_retention and max_event_window_byte_count. Times are on
-// any one clock that never decreases.
+// Returns whether `event` was provably saved after the record at the event index `index` of
+// `shard`.
+[[nodiscard]] bool follows_position(const proto::FeedEvent& event, ShardId shard, LogIndex index);
+
+// The events of one stream, within a retention and max_event_window_byte_count. Times are on any
+// one clock that never decreases.
 class EventWindow {
  public:
   struct Entry {
@@ -44,6 +48,9 @@ class EventWindow {
     Duration earliest_time{};  // With the longest possible transit.
   };
   using Entries = std::ranges::subrange<std::deque<Entry>::const_iterator>;
+
+  EventWindow() = default;
+  explicit EventWindow(Duration retention) : retention_(retention) {}
 
   // Appends the events above get_last_index, so a repeated batch changes nothing. The stream is
   // known to have no further event up to `complete_index`, so the sender's gaps below it are none.
@@ -59,14 +66,18 @@ class EventWindow {
   [[nodiscard]] Entries get_events_after(LogIndex index) const;
   // The window has every event above this index, up to get_last_index.
   [[nodiscard]] LogIndex get_dropped_index() const { return dropped_index_; }
+  // Returns the index of the latest entry that the window has removed.
+  [[nodiscard]] LogIndex get_expired_index() const { return expired_index_; }
   // No missing event was saved after it.
   [[nodiscard]] Duration get_dropped_time() const { return dropped_time_; }
-  // Returns the index of the latest event or gap.
+  // Returns the index of the latest event or gap, or a later one that a batch has completed.
   [[nodiscard]] LogIndex get_last_index() const { return last_index_; }
 
  private:
+  Duration retention_ = event_retention;
   std::deque<Entry> entries_;
   std::size_t byte_count_ = 0;
+  LogIndex expired_index_{};
   LogIndex dropped_index_{};
   Duration dropped_time_ = -event_retention;
   LogIndex last_index_{};

@@ -424,15 +424,23 @@ bool InputProcessor::execute_action(ObjectId id, const proto::Input::Action& inp
     return true;
   }
   std::set<ObjectId> stopped_root_ids;
+  bool lacks_barrier = false;
   const auto rule = [&](game::Transaction& transaction) {
+    if (const ScriptJob* job = scripts_.get_jobs().find_job(JobType::action, id))
+      job->supply_event_barrier(transaction);
     transaction.get_record().set_action_sequence(input.sequence());
     record_result(transaction, game::run_action(transaction, parsed));
     stopped_root_ids = writer_.collect_roots_to_stop(transaction);
-    if (!stopped_root_ids.empty()) throw game::Refusal{};
+    lacks_barrier = transaction.lacks_barrier_indexes();
+    if (!stopped_root_ids.empty() || lacks_barrier) throw game::Refusal{};
   };
   writer_.run_with_loans(parsed.parties, [&] { return writer_.run_transaction(id, "", rule); });
   if (!stopped_root_ids.empty()) {
     update_wait(id, parsed).pin.stopped_root_ids.merge(stopped_root_ids);
+    return false;
+  }
+  if (lacks_barrier) {
+    scripts_.get_jobs().await_event_barrier(id);
     return false;
   }
   record_missing_result();

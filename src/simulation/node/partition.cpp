@@ -140,6 +140,7 @@ void Partition::handle_message(const proto::Message& message) {
   }
   if (scripts_.get_messages().queue_message(message) || loans_.defer_message(message)) return;
   if (attacks_.defer_message(message) || goods_.defer_message(message)) return;
+  if (memberships_.defer_message(message)) return;
   writer_.receive_message(message);
   refresh_changed_roots();
 }
@@ -164,6 +165,11 @@ Instant Partition::poll() {
   for (const proto::Message& message : goods_.take_released_messages()) {
     if (!has_object(ObjectId{message.target()}) || loans_.defer_message(message)) continue;
     writer_.receive_message(message);
+    refresh_changed_roots();
+  }
+  for (const auto& [message, barrier_indexes] : memberships_.take_released_messages()) {
+    if (!has_object(ObjectId{message.target()}) || loans_.defer_message(message)) continue;
+    writer_.receive_message(message, barrier_indexes);
     refresh_changed_roots();
   }
   const Slot current_slot = context_.get_current_slot();
@@ -343,6 +349,7 @@ void Partition::finish_step() {
   scheduler_.record_step_cost(context_.environment.get_time() - start_time + handler_cost);
   refresh_changed_roots();
 
+  std::erase_if(idle_ids, [&](ObjectId id) { return memberships_.has_message(id); });
   hand_off(dormancy_.plan_handoffs(std::move(idle_ids)));
   hand_off(planner_.plan_first_departures(slot));
 }
@@ -383,6 +390,7 @@ void Partition::release_root(ObjectId id) {
   scripts_.release_root(id);
   loans_.release_root(id);
   goods_.release_root(id);
+  memberships_.release_root(id);
   dormancy_.release_root(id);
   script_costs_.update_cost(id);
 }

@@ -7,6 +7,7 @@
 #include "simulation/handoff/dormancy_planner.h"
 #include "simulation/input/attack_queue.h"
 #include "simulation/input/goods_queue.h"
+#include "simulation/input/membership_queue.h"
 #include "simulation/node/handoff_writer.h"
 #include "simulation/scripts/script_cost_table.h"
 
@@ -82,6 +83,7 @@ class Partition {
   MovementSystem movement_{context_, writer_, inputs_.get_controllers(), planner_};
   AttackQueue attacks_{context_, writer_, scripts_.get_messages()};
   GoodsQueue goods_{context_, scripts_.get_jobs()};
+  MembershipQueue memberships_{context_};
   StepScheduler scheduler_;
   HandoffWriter handoffs_{context_.outbox, writer_,   inputs_,   scripts_,
                           loans_,          movement_, scheduler_};

@@ -41,6 +41,7 @@ void Session::resume(const proto::Attached& attached) {
   context_.restrictions = attached.restrictions();
   context_.profiler.repeat_profiles();
   context_.world_field_versions.repeat_request(context_.outbox);
+  context_.event_barriers.repeat_request(context_.outbox);
   grants_.discard_partial_group();
   arriving_moves_.clear();
   if (attached.has_definition()) handle_definition(attached.definition());
@@ -53,6 +54,7 @@ void Session::handle_message(proto::FromReplica& message) {
       Sequence{std::max(message.saved().sequence(), message.heartbeat_reply().saved_sequence())});
   context_.world_fields.merge_fields(message.world_fields());
   context_.world_field_versions.handle_answer(message.world_field_version());
+  context_.event_barriers.handle_answer(message.event_barrier());
   ObservationTracker& observations = *context_.outbox.get_observations();
   for (const proto::ObserveShard& fence : message.observations().fences())
     observations.add_fence(fence.shard(), fence.term());
@@ -126,6 +128,7 @@ Instant Session::poll() {
   context_.outbox.flush_returned_inputs();
   run_script_slice();
   context_.world_field_versions.flush_request(context_.outbox);
+  context_.event_barriers.flush_request(context_.outbox);
   return deadline;
 }
 

@@ -54,6 +54,12 @@ void JobRunner::delay_action(ObjectId actor, ScriptJob::Condition condition) {
   job.start_waiting({actor});
 }
 
+void JobRunner::await_event_barrier(ObjectId actor) {
+  ScriptJob& job = start_job(JobType::action, actor, Duration{});
+  job.request_event_barrier();
+  job.start_waiting({actor});
+}
+
 const ScriptJob* JobRunner::find_job(JobType type, ObjectId root) const {
   const Jobs& jobs = jobs_[static_cast<std::size_t>(type)];
   const auto job = jobs.find(root);
@@ -207,9 +213,13 @@ void JobRunner::request_prerequisites(ScriptJob& job, const game::Transaction& t
     outcome.must_rerun = job.await_reservations(writes);
   if (outcome.must_rerun) return;
   std::set<ObjectId> root_ids = writer_.collect_roots_to_stop(transaction);
-  if (root_ids.empty()) return;
-  job.request_stopped_loans(std::move(root_ids));
-  outcome.must_rerun = true;
+  if (!root_ids.empty()) {
+    job.request_stopped_loans(std::move(root_ids));
+    outcome.must_rerun = true;
+  } else if (transaction.lacks_barrier_indexes()) {
+    job.request_event_barrier();
+    outcome.must_rerun = true;
+  }
 }
 
 }  // namespace nimbara::simulation

@@ -38,6 +38,8 @@ class JobRunner {
   JobResult run_login(ObjectId character, const char* name, const Handler& handler);
   // Starts an action job that waits until `condition` holds.
   void delay_action(ObjectId actor, ScriptJob::Condition condition);
+  // Likewise for a built-in action that lacks barrier indexes.
+  void await_event_barrier(ObjectId actor);
 
   [[nodiscard]] const ScriptJob* find_job(JobType type, ObjectId root) const;
   // Returns whether `root` has a job whose next run would get no further.

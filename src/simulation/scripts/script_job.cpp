@@ -138,11 +138,28 @@ void ScriptJob::request_migrations(const script::Search& search,
 std::optional<std::uint64_t> ScriptJob::request_world_field_version() {
   WorldFieldVersions& versions = context_.world_field_versions;
   if (world_field_request_number_ == 0) world_field_request_number_ = versions.add_request();
-  const auto find_version = [&versions, number = world_field_request_number_] {
-    return versions.find_version(number);
+  const auto find_answer = [&versions, number = world_field_request_number_] {
+    return versions.find_answer(number);
   };
-  if (!find_version()) request_condition([=] { return find_version().has_value(); });
-  return find_version();
+  if (const proto::WorldFieldVersion* answer = find_answer()) return answer->version();
+  request_condition([=] { return find_answer() != nullptr; });
+  return std::nullopt;
+}
+
+void ScriptJob::request_event_barrier() {
+  EventBarriers& barriers = context_.event_barriers;
+  if (barrier_request_number_ == 0) barrier_request_number_ = barriers.add_request();
+  request_condition([&barriers, number = barrier_request_number_] {
+    return barriers.find_answer(number) != nullptr;
+  });
+}
+
+void ScriptJob::supply_event_barrier(game::Transaction& transaction) const {
+  if (barrier_request_number_ == 0) return;
+  if (const proto::EventBarrier* barrier =
+          context_.event_barriers.find_answer(barrier_request_number_))
+    transaction.set_barrier_indexes(
+        {barrier->indexes().data(), static_cast<std::size_t>(barrier->indexes_size())});
 }
 
 std::uint64_t ScriptJob::get_random_seed() {
@@ -166,6 +183,7 @@ void ScriptJob::start_run(game::Transaction& transaction) {
   queries_.start_run();
   are_inputs_renewed_ = held_inputs_.start_run(context_.environment.get_time());
   transaction.skip_ids(held_ids_.choose_counter());
+  supply_event_barrier(transaction);
 }
 
 bool ScriptJob::await_reservations(const WriteSet& writes) {

@@ -60,6 +60,9 @@ class ScriptJob final : public script::Host {
   void start_run(game::Transaction& transaction);
   // Every later run waits for stopped loans of these roots, if it borrows them.
   void request_stopped_loans(std::set<ObjectId> root_ids);
+  // The next run waits for the barrier indexes that supply_event_barrier then gives it.
+  void request_event_barrier();
+  void supply_event_barrier(game::Transaction& transaction) const;
   using Condition = std::function<bool()>;
   // The next run waits until `condition` holds.
   void request_condition(Condition condition) { request_ = std::move(condition); }
@@ -135,6 +138,7 @@ class ScriptJob final : public script::Host {
   // The answers for objects that will not arrive: missing ones, and those too large for a loan.
   std::map<ObjectId, proto::TargetReply::Status> reply_statuses_;
   std::uint64_t world_field_request_number_ = 0;
+  std::uint64_t barrier_request_number_ = 0;
   bool has_commit_failed_ = false;
 
   QueryCache queries_;

@@ -134,10 +134,12 @@ bool PartitionWriter::can_count_teleports(const game::Transaction& transaction) 
   return game::can_count_teleports(transaction, open_loans);
 }
 
-void PartitionWriter::receive_message(const proto::Message& message) {
+void PartitionWriter::receive_message(const proto::Message& message,
+                                      std::span<const std::uint64_t> barrier_indexes) {
   const MessageKey key{MessageId{message.id()}, message.is_returned()};
   if (context_.outbox.is_consumed(key)) return;
   const auto rule = [&](game::Transaction& transaction) {
+    transaction.set_barrier_indexes(barrier_indexes);
     game::receive_message(transaction, key.first,
                           pose_history_.get_path(store_.get(transaction.get_actor_id())));
   };

@@ -77,7 +77,8 @@ class PartitionWriter {
     return true;
   }
   // Consumes or refuses a message to a root of this partition, unless it is a repetition.
-  void receive_message(const proto::Message& message);
+  void receive_message(const proto::Message& message,
+                       std::span<const std::uint64_t> barrier_indexes = {});
   // For a message whose transaction exceeds a limit.
   void refuse_message(const proto::Message& message);
   // Like run_transaction, for a rule that consumes or refuses `message`.

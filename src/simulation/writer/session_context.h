@@ -7,10 +7,10 @@
 #include "protocol/codec/world_field_map.h"
 #include "simulation/clock/world_clock.h"
 #include "simulation/writer/handler_profiler.h"
+#include "simulation/writer/leader_requests.h"
 #include "simulation/writer/outbox.h"
 #include "simulation/writer/query_scheduler.h"
 #include "simulation/writer/script_library.h"
-#include "simulation/writer/world_field_versions.h"
 
 namespace nimbara::simulation {
 
@@ -47,6 +47,7 @@ struct SessionContext {
   proto::GrowthRestrictions restrictions;
   WorldFieldMap world_fields;  // The saved ones, and those of the records in `outbox`.
   WorldFieldVersions world_field_versions;
+  EventBarriers event_barriers;
   HandlerProfiler profiler;
   std::uint32_t last_counter = 0;  // The last counter of object and message ids.
   // The log accepts ids only in ascending order, so at most one partition has unsent new ids.

@@ -65,6 +65,21 @@ class RestoredAccessTest : public RestoreTest {
   console::MemberTable members{get_path("console")};
 };
 
+TEST_F(RestoredAccessTest, MembershipsLoseTheBarriersOfTheFormerLogs) {
+  initial_state.mutable_objects(1)->mutable_data()->set_controller_state(
+      parse_text<proto::ControllerState>(
+          "channels: 'police' membership_version { number: 1 barrier_indexes: [900, 900] }")
+          .SerializeAsString());
+  write_full_file(1);
+
+  restore_backup();
+
+  const Authority restored(read_restored_state(0));
+  EXPECT_EQ(
+      restored.get_store().get(ObjectId{initial_state.objects(1).id()}).data->controller_state(),
+      parse_text<proto::ControllerState>("channels: 'police'").SerializeAsString());
+}
+
 TEST_F(RestoredAccessTest, MemberNeedsANewToken) {
   const std::string token = add_member("sam");
   write_full_file(1);

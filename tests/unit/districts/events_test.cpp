@@ -181,6 +181,85 @@ TEST_F(EventsTest, FarGatewayReportsAnEventThatExpiredWhileShard0WasDown) {
   EXPECT_THAT(texts_, testing::IsEmpty());
 }
 
+TEST_F(EventsTest, RollingRestartOfAFarDistrictCausesNoGap) {
+  start_client(/*is_service=*/false);
+  run_command(get_client().get_character(), make_teleport(1900, 1900));
+  cluster.run_for(30s);
+  for (const std::uint32_t shard : {1, 0, 1, 0}) {
+    for (const Replica& replica : replicas) {
+      if (replica.shard != shard) continue;
+      replica.host->kill();
+      replica.host->restart();
+      cluster.run_for(3s);
+    }
+  }
+  gateway_host_->kill();
+  gateway_host_->restart();
+  cluster.run_for(3s);
+  run_command({}, "announce { text: 'marker' }");
+
+  wait_until([&] { return !texts_.empty(); });
+  EXPECT_EQ(gap_count_, 0);
+}
+
+// The listener is in shard 3.
+class ChannelEventsTest : public EventsTest {
+ protected:
+  ChannelEventsTest() {
+    set_content(script::parse_text<proto::Content>("channels { name: 'radio' is_open: true }"));
+    start_client(/*is_service=*/false);
+    run_command(get_client().get_character(), make_teleport(1900, 1900));
+  }
+
+  void set_membership(bool is_member) {
+    run_command(get_client().get_character(),
+                fmt::format("set_membership {{ channel: 'radio' is_member: {} }}", is_member));
+  }
+  void wait_for_membership(bool is_member) {
+    wait_until([&] {
+      const Object* listener = find_object(get_client().get_character());
+      return listener != nullptr &&
+             (listener->data->controller_state().find("radio") != std::string::npos) == is_member;
+    });
+  }
+  void send_chat(const std::string& text) {
+    ASSERT_EQ(run_action(speaker_, {}, "chat { channel: 'radio' text: '" + text + "' }"),
+              proto::RESULT_OK);
+  }
+};
+
+TEST_F(ChannelEventsTest, StaffCommandTakesEffectInEveryDistrictOnceItIsSaved) {
+  ASSERT_EQ(run_action(speaker_, {}, "join_channel { name: 'radio' }"), proto::RESULT_OK);
+  send_chat("before the join");
+  set_membership(true);
+  wait_for_membership(true);
+  send_chat("member");
+  set_membership(false);
+  wait_for_membership(false);
+  send_chat("after the removal");
+  cluster.run_for(1s);
+
+  EXPECT_THAT(texts_, testing::ElementsAre("member"));
+  EXPECT_EQ(gap_count_, 0);
+}
+
+TEST_F(ChannelEventsTest, JoinWaitsAtMost3SecondsForAStoppedDistrict) {
+  stop_shard(2);
+  for (const auto& [action, max_delay] :
+       {std::pair("join_channel", 3'300ms), {"leave_channel", 200ms}, {"join_channel", 200ms}}) {
+    const Instant start_time = cluster.get_scheduler().get_time();
+    ASSERT_EQ(run_action(speaker_, {}, fmt::format("{} {{ name: 'radio' }}", action)),
+              proto::RESULT_OK);
+    EXPECT_LT(cluster.get_scheduler().get_time() - start_time, max_delay) << action;
+  }
+  set_membership(true);
+  wait_for_membership(true);
+  send_chat("member");
+
+  wait_until([&] { return !texts_.empty(); });
+  EXPECT_EQ(gap_count_, 0);
+}
+
 TEST_F(EventsTest, ResumedSessionGetsExactlyTheChatThatWasNearItInEachDistrict) {
   const ObjectId far_speaker = add_character(3, make_pose(1900, 1050));
   start_client(/*is_service=*/false);

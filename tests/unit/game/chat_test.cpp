@@ -81,19 +81,31 @@ TEST_F(ChatTest, OnlyMembersSpeakAndOnlyOpenChannelsAdmitPlayers) {
   EXPECT_EQ(send_text("a", "radio"), proto::RESULT_NOT_A_MEMBER);
 }
 
-TEST_F(ChatTest, SavesTheTimeOfEachJoinAndOfEachChannelEvent) {
+TEST_F(ChatTest, RecordsEachChangeOfMembershipWithItsPositionAndPreviousVersion) {
+  Transaction transaction = begin_transaction(alice);
+  const std::vector<std::uint64_t> barrier_indexes{7, 9};
+  transaction.set_barrier_indexes(barrier_indexes);
   for (const auto& [channel, is_member] :
-       {std::pair{"c", true}, {"a", true}, {"b", true}, {"a", false}}) {
-    world_time_ += 1s;
-    Transaction transaction = begin_transaction(alice);
+       {std::pair{"b", true}, {"b", true}, {"a", true}, {"a", false}, {"a", true}}) {
+    transaction.emit_event({});
     set_channel_membership(transaction, alice, channel, is_member);
   }
+  const Transaction::Savepoint savepoint = transaction.get_savepoint();
+  set_channel_membership(transaction, alice, "undone", /*is_member=*/true);
+  transaction.roll_back(savepoint);
+
+  std::vector<std::uint32_t> event_counts;
+  std::uint64_t number = 0;
+  for (const proto::MembershipChange& change : transaction.get_record().membership_changes()) {
+    event_counts.push_back(change.event_count());
+    EXPECT_EQ(change.previous_version().number(), number);
+    EXPECT_GT(change.version().number(), std::exchange(number, change.version().number()));
+  }
+  EXPECT_THAT(event_counts, testing::ElementsAre(0, 0, 4, 5));
   const proto::ControllerState state = get_controller_state(*store_.get(alice).data);
-  EXPECT_THAT(state.channels(), testing::ElementsAre("b", "c"));
-  EXPECT_THAT(state.join_world_times_us(), testing::ElementsAre(3'000'000, 1'000'000));
-  EXPECT_EQ(state.channel_removal_count(), 1U);
-  ASSERT_EQ(send_text("hello", "b"), proto::RESULT_OK);
-  EXPECT_EQ(events_[0].world_time_us(), 4'000'000);
+  EXPECT_THAT(state.channels(), testing::ElementsAre("a", "b"));
+  EXPECT_EQ(state.membership_version().number(), number);
+  EXPECT_THAT(state.membership_version().barrier_indexes(), testing::ElementsAre(7, 9));
 }
 
 TEST_F(ChatTest, LimitsMembershipsAndEventSizes) {

@@ -4,6 +4,8 @@
 #include "game/actions/login.h"
 #include "game/actions/users.h"
 #include "game/transaction/constants.h"
+#include "protocol/codec/districts.h"
+#include "protocol/codec/event_index.h"
 #include "tests/unit/game/roleplay_fixture.h"
 
 namespace nimbara::game {
@@ -109,8 +111,10 @@ TEST_F(StaffTest, KicksAndBansACharacterAtEveryLimitOfItsControllerState) {
       std::string(recipient_offer_limit.byte_count, 'x'));
   for (std::size_t index = 0; index < max_membership_count; ++index) {
     state.add_channels(fmt::format("{:0{}}", index, max_name_byte_count));
-    state.add_join_world_times_us(INT64_MAX);
   }
+  state.mutable_membership_version()->set_number(INT64_MAX);
+  state.mutable_membership_version()->mutable_barrier_indexes()->Resize(
+      max_shard_count, static_cast<std::uint64_t>(to_event_index(LogIndex{1}, 31)));
   state.mutable_access()->set_kick_reason(std::string(max_chat_byte_count, 'x'));
   state.mutable_access()->set_ban_reason(std::string(max_chat_byte_count, 'x'));
   run_rule(alice, [&](Transaction& transaction) { transaction.set_state(alice, state); });

@@ -37,6 +37,8 @@ class EventDeliveryTest : public testing::Test {
       proto::FeedEvent saved;
       EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, saved.mutable_event()));
       saved.set_index(index);
+      saved.add_known_indexes(0);
+      saved.add_known_indexes(known_index_);
       saved.set_world_time_us(get_world_time_us() - to_microseconds(age));
       saved.set_age_ms(static_cast<std::uint32_t>(age / 1ms));
       *update.mutable_events(saved.event().has_area() ? 0 : 1)->add_events() = saved;
@@ -57,26 +59,56 @@ class EventDeliveryTest : public testing::Test {
   void edit_controller_state(const std::function<void(proto::ControllerState&)>& edit_state) {
     proto::ControllerState state;
     ASSERT_TRUE(state.ParseFromString(character_.data->controller_state()));
-    state.mutable_join_world_times_us()->Resize(state.channels_size(), 0);
     edit_state(state);
     auto data = std::make_shared<proto::ObjectData>();
     data->set_controller_state(state.SerializeAsString());
     character_.data = data;
   }
 
-  void join_channel(const std::string& channel) {
+  // Shard 1 saves the change at the next index. `barrier_index` is that of shard 0, or 0 if that
+  // was unreachable. Returns the update of the feed that has the change.
+  proto::FeedUpdate save_membership(const std::string& channel, bool is_member,
+                                    std::uint64_t barrier_index) {
+    proto::FeedUpdate update;
+    update.set_index(change_index_ += 2);
+    proto::EventBatch& batch = *update.add_events();
+    batch.set_stream(to_number(get_city_stream(ShardId{1})));
+    proto::FeedEvent& saved = *batch.add_events();
+    saved.set_shard(1);
+    saved.set_index(change_index_);
+    proto::MembershipChange& change = *saved.mutable_membership_change();
+    change.set_character(to_number(character_.id));
+    change.set_channel(channel);
+    change.set_is_member(is_member);
+    change.mutable_version()->set_number(change_index_);
+    change.mutable_version()->set_shard(1);
+    change.mutable_version()->add_barrier_indexes(barrier_index);
+    change.mutable_version()->add_barrier_indexes(change_index_ - 1);
     edit_controller_state([&](proto::ControllerState& state) {
-      state.add_channels(channel);
-      state.add_join_world_times_us(get_world_time_us());
+      is_member ? state.add_channels(channel) : state.mutable_channels()->RemoveLast();
+      *change.mutable_previous_version() =
+          std::exchange(*state.mutable_membership_version(), change.version());
     });
+    return update;
   }
 
-  void leave_last_channel() {
-    edit_controller_state([](proto::ControllerState& state) {
-      state.mutable_channels()->RemoveLast();
-      state.mutable_join_world_times_us()->RemoveLast();
-      state.set_channel_removal_count(state.channel_removal_count() + 1);
-    });
+  void join_channel(const std::string& channel, std::uint64_t barrier_index) {
+    store_.apply_update(ShardId{1}, save_membership(channel, true, barrier_index), now_);
+  }
+
+  // `channel` is the latest that the character has joined.
+  void leave_channel(const std::string& channel, std::uint64_t barrier_index) {
+    store_.apply_update(ShardId{1}, save_membership(channel, false, barrier_index), now_);
+  }
+
+  // Leaves the store of a new gateway, whose feed of shard 1 has lost the saved changes.
+  void restart_gateway() {
+    store_ = {};
+    proto::FeedUpdate update;
+    update.set_index(change_index_ + 100);
+    update.add_events()->set_stream(to_number(get_city_stream(ShardId{1})));
+    update.mutable_events(0)->set_dropped_index(change_index_);
+    store_.apply_update(ShardId{1}, update, now_);
   }
 
   // The character is in `shard`, whose feed then answers no probe until the next call.
@@ -90,6 +122,7 @@ class EventDeliveryTest : public testing::Test {
     ++teleport_count_;
     TrailStore::Sample& sample = *saved_trail_.emplace(saved_trail_.begin());
     sample.set_world_time_us(get_world_time_us());
+    sample.set_index(++change_index_);
     sample.mutable_position()->set_x(x);
   }
 
@@ -116,10 +149,11 @@ class EventDeliveryTest : public testing::Test {
   std::vector<std::uint64_t> read_frame(EventDelivery& delivery) {
     frame_.Clear();
     write_events(delivery);
-    while (const auto time = delivery.get_awaited_time()) {
+    while (const auto range = delivery.get_awaited_range()) {
       proto::TrailReply reply;
       *reply.mutable_request() =
-          trails_.request_trail(character_.id, {}, *time, now_).value().message.trail_request();
+          trails_.request_trail(character_.id, {}, *range, now_).value().message.trail_request();
+      reply.set_shard(1);
       reply.set_world_time_us(get_world_time_us());
       reply.mutable_samples()->Assign(saved_trail_.begin(), saved_trail_.end());
       trails_.handle_reply(reply, now_);
@@ -142,11 +176,14 @@ class EventDeliveryTest : public testing::Test {
   std::uint64_t continuity_id_ = 0;
   bool has_controller_sections_ = true;
   bool has_former_shards_ = false;
+  std::uint64_t change_index_ = 1'000;  // The latest index of shard 1.
+  std::uint64_t known_index_ = 1;       // The latest one that the leader of shard 0 knows of.
+  EventDelivery::Signer sign_text_ = std::hash<std::string>();
   EventStore store_;
   TrailStore trails_;
   std::vector<TrailStore::Sample> saved_trail_;  // Latest first.
   std::vector<ShardId> nearby_shards_{ShardId{}};
-  EventDelivery delivery_{store_, trails_, now_};
+  EventDelivery delivery_{store_, trails_, sign_text_, now_};
   proto::Frame frame_;
   proto::ToGateway::Activate activate_;
 };
@@ -187,7 +224,7 @@ TEST_F(EventDeliveryTest, ResumedSessionGetsWhatItMissedButNotWhatItSkipped) {
   move_character(0);
   add_events({{3, broadcast}, {4, nearby}});
   now_ += 5s;
-  EventDelivery resumed(store_, trails_, now_);
+  EventDelivery resumed(store_, trails_, sign_text_, now_);
   resumed.resume_after(activate_);
   EXPECT_THAT(read_frame(resumed), ElementsAre(3, 4));
   EXPECT_FALSE(frame_.has_event_gap());
@@ -203,11 +240,11 @@ TEST_F(EventDeliveryTest, SwitchReportsOnlyAGapFromAfterTheLogin) {
     proto::FeedUpdate update;
     update.set_index(login_index);
     first_store.apply_update(ShardId{}, update, now_);
-    EventDelivery first_delivery(first_store, trails_, now_);
+    EventDelivery first_delivery(first_store, trails_, sign_text_, now_);
     first_delivery.skip_events_before(now_);
     read_frame(first_delivery);
 
-    EventDelivery resumed(store_, trails_, now_);
+    EventDelivery resumed(store_, trails_, sign_text_, now_);
     resumed.resume_after(activate_);
     read_frame(resumed);
 
@@ -230,51 +267,51 @@ TEST_F(EventDeliveryTest, LoginAtALostIndexSkipsNoEventAfterTheRecovery) {
 }
 
 TEST_F(EventDeliveryTest, RewindingClientGetsNothingFromBeforeItJoined) {
-  character_shard_ = ShardId{};
   add_events({{1, "channel: 'mafia'"}, {2, "channel: 'police'"}});
   now_ += 1s;
-  join_channel("mafia");
-  add_events({{3, "channel: 'mafia'"}});
-  EventDelivery resumed(store_, trails_, now_);
+  join_channel("mafia", /*barrier_index=*/3);
+  add_events({{4, "channel: 'mafia'"}});
+  EventDelivery resumed(store_, trails_, sign_text_, now_);
   resumed.resume_after({});
-  EXPECT_THAT(read_frame(resumed), ElementsAre(2, 3));
+  EXPECT_THAT(read_frame(resumed), ElementsAre(2, 4));
+  EXPECT_FALSE(frame_.has_event_gap());
 }
 
 TEST_F(EventDeliveryTest, SendsChatThatRanBeforeTheJoinAndWasSavedAfterIt) {
-  const std::int64_t run_time_us = get_world_time_us();
+  const proto::FeedUpdate update = make_update({{2, "channel: 'radio'"}});
   now_ += 1s;
-  join_channel("radio");
-  now_ += 1s;
-  add_events({{1, "channel: 'radio' world_time_us: " + std::to_string(run_time_us)}});
-
-  EXPECT_THAT(read_frame(delivery_), ElementsAre(1));
-}
-
-TEST_F(EventDeliveryTest, ReportsGapForChatAfterTheJoinWhoseShardClockIsBehind) {
-  const proto::FeedUpdate update = make_update({{1, "channel: 'radio'"}});
-  now_ += 1s;
-  join_channel("radio");
-  read_frame(delivery_);
+  join_channel("radio", /*barrier_index=*/1);
   now_ += 1s;
   store_.apply_update(ShardId{}, update, now_);
 
-  EXPECT_THAT(read_frame(delivery_), IsEmpty());
-  EXPECT_TRUE(frame_.has_event_gap());
-  EventDelivery resumed(store_, trails_, now_);
-  resumed.resume_after({});
-  now_ += 1s;
-  EXPECT_THAT(read_frame(resumed), IsEmpty());
-  EXPECT_TRUE(frame_.has_event_gap());
+  EXPECT_THAT(read_frame(delivery_), ElementsAre(2));
 }
 
-TEST_F(EventDeliveryTest, ReportsNoGapForDelayedChatFromBeforeTheJoin) {
-  now_ += 2s;
+TEST_F(EventDeliveryTest, SkipsChatFromBeforeTheJoinWhoseWorldTimeAndReceiptAreLater) {
+  join_channel("radio", /*barrier_index=*/2);
   read_frame(delivery_);
-  join_channel("radio");
-  add_events({{1, "channel: 'radio'"}}, 1s);
+  now_ += 1s;
+  add_events({{1, "channel: 'radio'"}});
 
   EXPECT_THAT(read_frame(delivery_), IsEmpty());
   EXPECT_FALSE(frame_.has_event_gap());
+}
+
+TEST_F(EventDeliveryTest, OrdersChatOfTheJoinsShardByItsPositionInTheRecord) {
+  proto::FeedUpdate update = save_membership("radio", /*is_member=*/true, /*barrier_index=*/1);
+  proto::EventBatch& batch = *update.mutable_events(0);
+  batch.mutable_events(0)->set_position(1);
+  for (const std::uint32_t position : {0U, 1U}) {
+    proto::FeedEvent& chat = *batch.add_events();
+    chat.set_shard(1);
+    chat.set_index(change_index_);
+    chat.set_position(position);
+    chat.mutable_event()->set_channel("radio");
+  }
+  store_.apply_update(ShardId{1}, update, now_);
+
+  ASSERT_EQ(read_frame(delivery_).size(), 1U);
+  EXPECT_EQ(frame_.events(0).position(), 1U);
 }
 
 TEST_F(EventDeliveryTest, SkippedEventsForceAFrameAfterADelay) {
@@ -298,7 +335,7 @@ TEST_F(EventDeliveryTest, ReportsAGapOnceAfterEventsExpire) {
   add_events({{1, broadcast}});
   read_frame(delivery_);
   add_events({{2, broadcast}});
-  now_ += event_retention;
+  now_ += gateway_event_retention;
   add_events({{3, broadcast}});
   EXPECT_THAT(read_frame(delivery_), ElementsAre(3));
   EXPECT_TRUE(frame_.has_event_gap());
@@ -320,9 +357,25 @@ TEST_F(EventDeliveryTest, RestartedLeaderCausesAGapOnlyAboveTheFeedIndex) {
   }
 }
 
+TEST_F(EventDeliveryTest, SwitchReportsNoRestartThatThePreviousGatewayHadPassed) {
+  proto::FeedUpdate update;
+  update.set_index(20);
+  store_.apply_update(ShardId{}, update, now_);
+  add_gap(get_city_stream({}), 0s);
+  read_frame(delivery_);
+  EXPECT_FALSE(frame_.has_event_gap());
+
+  store_ = {};
+  add_gap(get_city_stream({}), 0s);
+  EventDelivery resumed(store_, trails_, sign_text_, now_);
+  resumed.resume_after(activate_);
+  read_frame(resumed);
+  EXPECT_FALSE(frame_.has_event_gap());
+}
+
 TEST_F(EventDeliveryTest, ReportsTheLossOfTheFirstEventsOfAStream) {
   read_frame(delivery_);
-  EventDelivery resumed(store_, trails_, now_);
+  EventDelivery resumed(store_, trails_, sign_text_, now_);
   resumed.resume_after(activate_);
   for (const EventStream stream :
        {get_city_stream({}), get_area_stream({}), get_city_stream(ShardId{3})}) {
@@ -356,7 +409,7 @@ TEST_F(EventDeliveryTest, StalledAndRewindingClientsGetOnlyWhatWasSaidNearThemAt
   move_character(0);
   now_ += 1ms;
   add_events({{3, nearby}, {4, distant}});
-  EventDelivery rewinding(store_, trails_, now_);
+  EventDelivery rewinding(store_, trails_, sign_text_, now_);
   rewinding.resume_after({});
   EXPECT_THAT(read_frame(rewinding), ElementsAre(2, 3));
   now_ += 5s;
@@ -455,15 +508,15 @@ TEST_F(EventDeliveryTest, RelayedEventOfTheListenersShardWaitsForThatShardsFeed)
   EXPECT_THAT(read_frame(delivery_), ElementsAre(1));
 }
 
-TEST_F(EventDeliveryTest, StalledFeedDelaysUnconditionalEventsBy2SecondsAndFlagsOthersAfter12) {
+TEST_F(EventDeliveryTest, StalledFeedDelaysUnconditionalEventsBy2SecondsAndFlagsOthersAfter117) {
   confirm_copy(ShardId{1});
   now_ += 1ms;
   add_events({{1, nearby}, {2, "channel: 'police'"}, {3, "character: 1"}, {4, broadcast}});
-  for (int second = 0; second <= 12; ++second, now_ += 1s) {
+  for (int second = 0; second <= 117; ++second, now_ += 1s) {
     const auto expected =
         second == 2 ? std::vector<std::uint64_t>{3, 4} : std::vector<std::uint64_t>{};
     EXPECT_EQ(read_frame(delivery_), expected) << second;
-    EXPECT_EQ(frame_.has_event_gap(), second == 12) << second;
+    EXPECT_EQ(frame_.has_event_gap(), second == 117) << second;
   }
 }
 
@@ -477,7 +530,7 @@ TEST_F(EventDeliveryTest, ResumedSessionGetsOvertakenEventsButNotTheOvertakingOn
   EXPECT_THAT(read_frame(delivery_), ElementsAre(2));
 
   confirm_copy(ShardId{1});
-  EventDelivery resumed(store_, trails_, now_);
+  EventDelivery resumed(store_, trails_, sign_text_, now_);
   resumed.resume_after(activate_);
   EXPECT_THAT(read_frame(resumed), ElementsAre(1, 3, 4));
   EXPECT_FALSE(frame_.has_event_gap());
@@ -490,9 +543,13 @@ TEST_F(EventDeliveryTest, AreaEventOfTheCityStreamWaitsForACurrentPose) {
   update.mutable_events(1)->mutable_events()->Swap(update.mutable_events(0)->mutable_events());
   store_.apply_update(ShardId{}, update, now_);
   read_frame(delivery_);
-  now_ += 12s;
+  now_ += 60s;
+  add_events({});
   EXPECT_THAT(read_frame(delivery_), IsEmpty());
-  EXPECT_TRUE(frame_.has_event_gap());
+  confirm_copy(ShardId{1});
+  saved_trail_.emplace_back().mutable_position();
+  EXPECT_THAT(read_frame(delivery_), ElementsAre(1));
+  EXPECT_FALSE(frame_.has_event_gap());
 }
 
 TEST_F(EventDeliveryTest, SealedCharacterGetsOnlyUnconditionalEventsUntilItsImport) {
@@ -505,17 +562,16 @@ TEST_F(EventDeliveryTest, SealedCharacterGetsOnlyUnconditionalEventsUntilItsImpo
   EXPECT_THAT(read_frame(delivery_), ElementsAre(2));
 }
 
-TEST_F(EventDeliveryTest, RemovalRaisesTheFlagOnlyForConcurrentChatOfItsChannel) {
-  std::uint64_t index = 0;
+TEST_F(EventDeliveryTest, RemovalWithoutABarrierFlagsOnlyUnorderedChatOfItsChannel) {
+  std::uint64_t index = 1;
   for (const std::string channel : {"mafia", "radio"}) {
-    join_channel("radio");
+    join_channel("radio", /*barrier_index=*/++index);
     read_frame(delivery_);
-    now_ += 10ms;
+    leave_channel("radio", /*barrier_index=*/0);
     add_events({{++index, "channel: '" + channel + "'"}});
-    leave_last_channel();
     EXPECT_THAT(read_frame(delivery_), IsEmpty());
     EXPECT_EQ(frame_.has_event_gap(), channel == "radio");
-    now_ += 1ms;
+    known_index_ = change_index_;
     add_events({{++index, "channel: 'radio'"}});
     EXPECT_THAT(read_frame(delivery_), IsEmpty());
     EXPECT_FALSE(frame_.has_event_gap());
@@ -523,53 +579,50 @@ TEST_F(EventDeliveryTest, RemovalRaisesTheFlagOnlyForConcurrentChatOfItsChannel)
 }
 
 TEST_F(EventDeliveryTest, FormerMemberGetsDelayedChatFromBeforeItsRemoval) {
-  now_ += 2s;
+  leave_channel("police", /*barrier_index=*/2);
   read_frame(delivery_);
-  leave_last_channel();
-  add_events({{1, "channel: 'police'"}}, /*age=*/1s);
+  now_ += 3s;
+  add_events({{1, "channel: 'police'"}, {3, "channel: 'police'"}});
+  EventDelivery resumed(store_, trails_, sign_text_, now_);
+  resumed.resume_after(activate_);
+  for (EventDelivery* delivery : {&delivery_, &resumed}) {
+    EXPECT_THAT(read_frame(*delivery), ElementsAre(1));
+    EXPECT_FALSE(frame_.has_event_gap());
+  }
+}
+
+TEST_F(EventDeliveryTest, DecidesChatAmongAnyNumberOfChangesBetweenTwoFrames) {
+  std::vector<std::uint64_t> expected_indexes;
+  for (std::uint64_t index = 1; index < 400; index += 4) {
+    join_channel("radio", index);
+    leave_channel("radio", index + 2);
+    add_events({{index + 1, "channel: 'radio'"}, {index + 3, "channel: 'radio'"}});
+    expected_indexes.push_back(index + 1);
+  }
+  EXPECT_EQ(read_frame(delivery_), expected_indexes);
+  EXPECT_FALSE(frame_.has_event_gap());
+}
+
+// The character has returned to shard 2 from a loan in shard 1.
+TEST_F(EventDeliveryTest, ChatWaitsForAChangeThatIsStillBeingRelayed) {
+  character_shard_ = ShardId{2};
+  const proto::FeedUpdate update = save_membership("police", false, /*barrier_index=*/2);
+  add_events({{1, "channel: 'police'"}});
+  EXPECT_THAT(read_frame(delivery_), IsEmpty());
+  store_.apply_update(ShardId{2}, update, now_);
   EXPECT_THAT(read_frame(delivery_), ElementsAre(1));
+  EXPECT_FALSE(frame_.has_event_gap());
 }
 
-TEST_F(EventDeliveryTest, MembershipBetweenTwoFramesRaisesTheFlagAfterAnyNumberOfLaterRemovals) {
-  std::uint64_t index = 0;
-  for (const int removal_count : {1, 100}) {
-    read_frame(delivery_);
-    for (int removal = 0; removal < removal_count; ++removal) {
-      now_ += 50ms;
-      join_channel("radio");
-      leave_last_channel();
-      read_frame(delivery_);
-    }
-    add_events({{++index, "channel: 'radio'"}}, /*age=*/removal_count * 50ms - 25ms);
-    EXPECT_THAT(read_frame(delivery_), IsEmpty());
-    EXPECT_TRUE(frame_.has_event_gap()) << removal_count;
-  }
-}
-
-TEST_F(EventDeliveryTest, SwitchRaisesTheFlagOnlyAfterARecentRemoval) {
-  read_frame(delivery_);
-  leave_last_channel();
-  std::uint64_t index = 0;
-  for (const Duration delay : {Duration{1ms}, event_retention}) {
-    now_ += delay;
-    read_frame(delivery_);
-    add_events({{++index, "channel: 'police'"}});
-    EventDelivery resumed(store_, trails_, now_);
-    resumed.resume_after(activate_);
-    EXPECT_THAT(read_frame(resumed), IsEmpty());
-    EXPECT_EQ(frame_.has_event_gap(), delay < event_retention);
-  }
-}
-
-TEST_F(EventDeliveryTest, JoinWithALaggingClockRevealsNoChatOfTheOutage) {
+TEST_F(EventDeliveryTest, JoinDuringAPartitionRevealsNoChatOfThatPartition) {
   confirm_copy(ShardId{1});
   read_frame(delivery_);
-  join_channel("mafia");  // The world clock of shard 1 stands still from here on.
   now_ += 3s;
   add_events({{1, "channel: 'mafia'"}, {2, "channel: 'police'"}});
   now_ += 3s;
+  join_channel("mafia", /*barrier_index=*/0);
   confirm_copy(ShardId{1});
-  EventDelivery resumed(store_, trails_, now_);
+  EventDelivery resumed(store_, trails_, sign_text_, now_);
   resumed.resume_after(activate_);
   for (EventDelivery* delivery : {&delivery_, &resumed}) {
     EXPECT_THAT(read_frame(*delivery), ElementsAre(2));
@@ -577,18 +630,36 @@ TEST_F(EventDeliveryTest, JoinWithALaggingClockRevealsNoChatOfTheOutage) {
   }
 }
 
-TEST_F(EventDeliveryTest, JoinThatThePreviousGatewayHasConfirmedCausesNoGap) {
+TEST_F(EventDeliveryTest, SavedBarrierDecidesChatAfterTheChangeHasExpired) {
+  join_channel("radio", /*barrier_index=*/2);
   read_frame(delivery_);
-  now_ += 50ms;
-  join_channel("radio");
+  restart_gateway();
+  add_events({{3, "channel: 'radio'"}});
+  EventDelivery resumed(
+      store_, trails_, [](const std::string&) { return 0; }, now_);
+  resumed.resume_after(activate_);
+  EXPECT_THAT(read_frame(resumed), ElementsAre(3));
+  EXPECT_FALSE(frame_.has_event_gap());
+}
+
+TEST_F(EventDeliveryTest, OnlyASignedBoundOrdersAJoinWithoutABarrier) {
+  join_channel("radio", /*barrier_index=*/0);
   read_frame(delivery_);
-  for (const std::uint64_t index : {1U, 2U}) {
-    now_ += 1s;
-    add_events({{index, "channel: 'radio'"}});
-    EventDelivery resumed(store_, trails_, now_);
-    resumed.resume_after(activate_);
-    EXPECT_THAT(read_frame(resumed), ElementsAre(index));
-    EXPECT_FALSE(frame_.has_event_gap());
+  restart_gateway();
+  add_events({{1, "channel: 'radio'"}});
+  known_index_ = change_index_;
+  add_events({{2, "channel: 'radio'"}});
+  EventDelivery resumed(store_, trails_, sign_text_, now_);
+  resumed.resume_after(activate_);
+  const proto::ToGateway::Activate honest_activation = activate_;
+  EXPECT_THAT(read_frame(resumed), ElementsAre(2));
+
+  for (int index = 0; index < honest_activation.event_positions_size(); ++index) {
+    proto::ToGateway::Activate forged_activation = honest_activation;
+    forged_activation.mutable_event_positions(index)->set_index(1);
+    EventDelivery forged(store_, trails_, sign_text_, now_);
+    forged.resume_after(forged_activation);
+    EXPECT_THAT(read_frame(forged), testing::Not(testing::Contains(1))) << "position " << index;
   }
 }
 
@@ -639,16 +710,18 @@ TEST_F(EventDeliveryTest, NextGatewaySearchesTheRouteWhileAFormerDistrictIsUnrea
   for (const bool has_former_shards : {true, false}) {
     has_former_shards_ = has_former_shards;
     read_frame(delivery_);
-    EventDelivery resumed(store_, trails_, now_);
+    EventDelivery resumed(store_, trails_, sign_text_, now_);
     resumed.resume_after(activate_);
     EXPECT_EQ(resumed.start_route_search(), Tick{has_former_shards ? 10U : 500U});
   }
 }
 
-// The event is of shard 2, and the character's trail is in shard 0.
+// The event is of shard 2, whose leader may not have heard from the character's shard yet.
 TEST_F(EventDeliveryTest, DepartureDuringAnEventsTransitIsNoProofOfAbsence) {
   std::uint64_t index = 0;
-  for (const Duration transit_time : {100ms, 900ms}) {
+  for (const bool is_time_precise : {true, false}) {
+    const Duration transit_time = 900ms;
+    known_index_ = is_time_precise ? 1 : 0;
     move_character(0);
     now_ += 2s;
     proto::FeedUpdate update = make_update({{++index, nearby}});
@@ -658,7 +731,6 @@ TEST_F(EventDeliveryTest, DepartureDuringAnEventsTransitIsNoProofOfAbsence) {
     move_character(to_quanta(500));
     now_ = save_time + transit_time;
     store_.apply_update(ShardId{2}, update, now_, save_time);
-    const bool is_time_precise = transit_time < 250ms;
     EXPECT_EQ(read_frame(delivery_).size(), is_time_precise ? 1U : 0U);
     EXPECT_EQ(frame_.has_event_gap(), !is_time_precise);
   }
@@ -692,7 +764,7 @@ TEST_F(EventDeliveryTest, ReportsAnExpiredEventOfADistrictThatWasEnteredDuringAS
   read_frame(delivery_);
   now_ += 1s;
   add_events({{1, nearby}});
-  now_ += event_retention;
+  now_ += gateway_event_retention;
   add_events({});
   read_frame(delivery_);
   EXPECT_FALSE(frame_.has_event_gap());
@@ -700,16 +772,6 @@ TEST_F(EventDeliveryTest, ReportsAnExpiredEventOfADistrictThatWasEnteredDuringAS
   confirm_copy(ShardId{});
   read_frame(delivery_);
   EXPECT_TRUE(frame_.has_event_gap());
-}
-
-TEST_F(EventDeliveryTest, RewindingClientGetsNothingFromJustBeforeItJoined) {
-  add_events({{1, "channel: 'mafia'"}});
-  now_ += 5ms;
-  join_channel("mafia");
-  EventDelivery resumed(store_, trails_, now_);
-  resumed.resume_after({});
-  EXPECT_THAT(read_frame(resumed), IsEmpty());
-  EXPECT_THAT(read_frame(delivery_), IsEmpty());
 }
 
 TEST_F(EventDeliveryTest, BoundsTheWindowAndEachFrame) {

@@ -11,68 +11,111 @@ using testing::IsEmpty;
 constexpr ObjectId character{1};
 constexpr Instant now{20s};
 
-// The gateway's clock equals a world clock that has never stopped.
+// The gateway's clock equals a world clock that has never stopped. The character is in shard 0.
 class TrailStoreTest : public testing::Test {
  protected:
-  void request_trail(SaveTime time) { request_ = store_.request_trail(character, {}, time, now); }
+  struct Move {
+    Duration world_time;
+    int x = 0;
+    std::uint64_t index = 100;
+  };
 
-  // Each of `samples` is a world time and an x coordinate.
-  void answer_request(Duration world_time, const std::vector<std::pair<Duration, int>>& samples,
-                      std::optional<std::uint32_t> source_shard = {}) {
+  // The event has index 100. Its leader knew shard 0 up to `known_index`.
+  void request_trail(Duration save_time, Duration world_time, std::uint32_t shard,
+                     std::uint64_t known_index = 0) {
+    entry_ = {.time = save_time, .earliest_time = save_time};
+    entry_.event.set_shard(shard);
+    entry_.event.set_index(100);
+    entry_.event.set_world_time_us(to_microseconds(world_time));
+    entry_.event.add_known_indexes(known_index);
+    range_ = {to_microseconds(world_time), Instant{save_time}};
+    store_ = {};
+    request_ = store_.request_trail(character, {}, range_, now);
+  }
+
+  [[nodiscard]] proto::TrailReply make_reply(Duration world_time,
+                                             const std::vector<Move>& moves) const {
     proto::TrailReply reply;
     *reply.mutable_request() = request_.value().message.trail_request();
+    reply.set_shard(to_number(request_.value().shard));
     reply.set_world_time_us(to_microseconds(world_time));
-    for (const auto& [time, x] : samples) {
+    for (const Move& move : moves) {
       TrailStore::Sample& sample = *reply.add_samples();
-      sample.set_world_time_us(to_microseconds(time));
-      sample.mutable_position()->set_x(x);
+      sample.set_world_time_us(to_microseconds(move.world_time));
+      sample.mutable_position()->set_x(move.x);
+      sample.set_index(move.index);
     }
+    return reply;
+  }
+
+  void answer_request(Duration world_time, const std::vector<Move>& moves,
+                      std::optional<std::uint32_t> source_shard = {}) {
+    proto::TrailReply reply = make_reply(world_time, moves);
     if (source_shard) reply.set_source_shard(*source_shard);
     request_ = store_.handle_reply(reply, now);
   }
 
-  [[nodiscard]] std::vector<int> find_coordinates(SaveTime time) const {
-    EXPECT_TRUE(store_.has_trail(character, time));
+  [[nodiscard]] std::vector<int> find_coordinates(
+      TrailStore::Evidence evidence = TrailStore::Evidence::positions_and_times) const {
+    EXPECT_TRUE(store_.has_trail(character, range_));
     std::vector<int> coordinates;
-    for (const TrailStore::Sample* sample : store_.find_candidates(character, time).samples)
+    for (const TrailStore::Sample* sample :
+         store_.find_candidates(character, entry_, evidence).samples)
       coordinates.push_back(sample->position().x());
     return coordinates;
   }
 
   TrailStore store_;
+  EventWindow::Entry entry_;
+  TrailRange range_;
   std::optional<TrailStore::OutgoingRequest> request_;
 };
 
 TEST_F(TrailStoreTest, JudgesAFormerStayByItsOwnClockWhenTheImportingShardIsBehind) {
-  const SaveTime time{Instant{17s}, to_microseconds(12s), ShardId{2}};
-  request_trail(time);
+  request_trail(17s, 12s, /*shard=*/2);
   answer_request(15s, {{14s, 3}}, /*source_shard=*/1);
   answer_request(20s, {{16s, 2}, {10s, 1}});
-  EXPECT_THAT(find_coordinates(time), ElementsAre(2, 1))
-      << "the character left x = 1 before the event";
+  EXPECT_THAT(find_coordinates(), ElementsAre(2, 1)) << "the character left x = 1 before the event";
 }
 
 TEST_F(TrailStoreTest, HasNoPositionWhenALaterImportHasALowerWorldTimeThanTheEvent) {
-  const SaveTime time{Instant{17s}, to_microseconds(17s), ShardId{1}};
-  request_trail(time);
+  request_trail(17s, 17s, /*shard=*/1);
   answer_request(15s, {{14s, 3}});
-  EXPECT_THAT(find_coordinates(time), IsEmpty());
+  EXPECT_THAT(find_coordinates(), IsEmpty());
 }
 
-TEST_F(TrailStoreTest, OrdersAnEventOfTheSameShardAcrossAStopOfItsClock) {
-  const SaveTime time{Instant{11s}, to_microseconds(11s)};
-  request_trail(time);
-  answer_request(15s, {{14s, 2}, {10s, 1}});
-  EXPECT_THAT(find_coordinates(time), ElementsAre(1));
+TEST_F(TrailStoreTest, OrdersAnEventOfTheSameShardByIndexesAlone) {
+  request_trail(11s, 11s, /*shard=*/0);
+  answer_request(15s, {{11s, 3, 101}, {11s, 2, 99}, {10s, 1, 98}});
+  EXPECT_THAT(find_coordinates(), ElementsAre(2));
+}
+
+TEST_F(TrailStoreTest, ClockStepLeavesTheSamplesSinceTheKnownIndex) {
+  request_trail(17s, 17s, /*shard=*/1, /*known_index=*/50);
+  proto::TrailReply reply = make_reply(20s, {{16s, 3, 51}, {12s, 2, 50}, {10s, 1, 40}});
+  reply.set_clock_step_index(52);
+  store_.handle_reply(reply, now);
+  EXPECT_THAT(find_coordinates(), IsEmpty());
+  EXPECT_THAT(find_coordinates(TrailStore::Evidence::positions), ElementsAre(3, 2));
+}
+
+TEST_F(TrailStoreTest, StayThatHasEndedCoversNoLaterEpoch) {
+  request_trail(17s, 17s, /*shard=*/0);
+  proto::TrailReply reply = make_reply(20s, {{16s, 1}});
+  reply.set_has_departed(true);
+  store_.handle_reply(reply, now);
+  EXPECT_TRUE(store_.has_trail(character, range_));
+  range_.epoch = get_successor(range_.epoch);
+  EXPECT_FALSE(store_.has_trail(character, range_));
+  EXPECT_EQ(store_.request_trail(character, ShardId{1}, range_, now).value().shard, ShardId{1});
 }
 
 TEST_F(TrailStoreTest, KeepsAnEarlierStartOnlyWhileItIsInUse) {
   for (const auto& [delay, expected_start] : {std::pair(100ms, 17s), std::pair(2'000ms, 20s)}) {
-    store_ = {};
-    request_trail({Instant{17s}, to_microseconds(17s)});
+    request_trail(17s, 17s, /*shard=*/0);
     answer_request(20s, {{10s, 1}});
     request_ =
-        store_.request_trail(character, {}, {now + delay, to_microseconds(20s)}, now + delay);
+        store_.request_trail(character, {}, {to_microseconds(20s), now + delay}, now + delay);
     EXPECT_EQ(request_.value().message.trail_request().start_world_time_us(),
               to_microseconds(expected_start));
   }
@@ -80,11 +123,12 @@ TEST_F(TrailStoreTest, KeepsAnEarlierStartOnlyWhileItIsInUse) {
 
 // A shard measures ages at its latest record, so an event from 12 s can appear to be from 17 s.
 TEST_F(TrailStoreTest, UnderestimatedAgeNeverSelectsALaterPosition) {
-  const SaveTime time{Instant{17s}, to_microseconds(12s)};
-  request_trail(time);
-  answer_request(20s, {{16s, 2}, {10s, 1}});
-  EXPECT_THAT(find_coordinates(time), ElementsAre(1));
-  EXPECT_THAT(find_coordinates({time.time, time.world_time_us, ShardId{1}}), ElementsAre(2, 1));
+  const std::vector<std::pair<std::uint64_t, std::vector<int>>> cases{{0, {2, 1}}, {1, {1}}};
+  for (const auto& [known_index, expected_coordinates] : cases) {
+    request_trail(17s, 12s, /*shard=*/1, known_index);
+    answer_request(20s, {{16s, 2}, {10s, 1}});
+    EXPECT_EQ(find_coordinates(), expected_coordinates) << "known_index " << known_index;
+  }
 }
 
 // The checkpoint is from 10 s, the world clock stops until 15 s, and the character moves at 17 s.
@@ -92,11 +136,9 @@ TEST_F(TrailStoreTest, UndetectedStopAfterACheckpointNeverGivesOnlyAWrongPositio
   const std::vector<std::tuple<Duration, Duration, std::vector<int>>> cases{
       {9s, 9s, {}}, {12s, 7s, {}}, {16s, 11s, {1}}, {18s, 11s, {2, 1}}, {18s, 13s, {2}}};
   for (const auto& [save_time, world_time, expected_coordinates] : cases) {
-    const SaveTime time{Instant{save_time}, to_microseconds(world_time), ShardId{1}};
-    store_ = {};
-    request_trail(time);
+    request_trail(save_time, world_time, /*shard=*/1);
     answer_request(15s, {{12s, 2}, {10s, 1}});
-    EXPECT_EQ(find_coordinates(time), expected_coordinates) << save_time / 1s;
+    EXPECT_EQ(find_coordinates(), expected_coordinates) << save_time / 1s;
   }
 }
 

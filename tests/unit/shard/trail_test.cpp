@@ -19,6 +19,7 @@ TrailSample draw_successor(TrailSample sample, std::mt19937& generator) {
   sample.world_time_us += 50'000 + 20 * draw_step();
   sample.position =
       sample.position.value_or(Vector3{}) + Vector3{draw_step(), draw_step(), draw_step()};
+  sample.index = LogIndex{to_number(sample.index) + 2 * std::abs(draw_step())};
   sample.source_shard.reset();
   if (draw_rare_event()) sample.position.reset();
   if (draw_rare_event()) sample.source_shard = ShardId{1};

@@ -10,5 +10,6 @@ for (let trial = 0; trial < 10; ++trial) {
   client.actions.chat("Good night");
   if (IS_CONTROL) await waitUntil("the chat arrives", () => chat.texts.length > 0);
   await requireOk(client.actions.enter(portal));
-  expectEqual("whether the speaker gets its chat or the gap flag", await pollCondition(() => chat.texts.length > 0 || chat.hasEventGap, 3000), true);
+  await pollCondition(() => chat.texts.length > 0 || chat.hasEventGap, 3000);
+  expectEqual("the speaker's chat", chat, { texts: ["Good night"], hasEventGap: false });
 }

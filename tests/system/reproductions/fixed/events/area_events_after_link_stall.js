@@ -19,5 +19,5 @@ for (let trial = 0; trial < 5; ++trial) {
   proxies.resumeTraffic();
   await sleep(4000);
   expectEqual("the chat of the player who stood 54 m away", distantChat.texts, []);
-  expectEqual("whether the player who stood 10 m away gets the chat or the gap flag", nearChat.texts.length === 1 || nearChat.hasEventGap, true);
+  expectEqual("the chat of the player who stood 10 m away", nearChat, { texts: ["the code is 4711"], hasEventGap: false });
 }

@@ -1,6 +1,6 @@
 // While the gateway's link to a member's shard stalls for 1 s, an action borrows the member and emits to its channel. A second action
-// removes the member 0.5 s later. The member gets neither the chat nor the gap flag. --control omits the removal.
-import { Cluster, IS_CONTROL, callAction, expectEqual, recordChat, sleep, teleportPlayer } from "../../harness/index.js";
+// removes the member 0.5 s later. The member does not get the chat. --control omits the removal.
+import { Cluster, IS_CONTROL, callAction, expectEqual, pollCondition, recordChat, sleep, teleportPlayer } from "../../harness/index.js";
 
 let proxies;
 const configureProcesses = async (cluster) => (proxies = await cluster.addProxies("gateway-0", 0));
@@ -22,6 +22,6 @@ for (let trial = 0; trial < trialCount; ++trial) {
   await setMembership(IS_CONTROL);
   await sleep(300);
   proxies.resumeTraffic();
-  await sleep(600);
-  expectEqual("whether the member has the chat or the gap flag", chat.texts.length === 1 || (chat.hasEventGap && !IS_CONTROL), true);
+  await pollCondition(() => chat.texts.length > 0 || chat.hasEventGap, 20_000);
+  expectEqual("the member's chat", chat, { texts: [`balance ${officer.privateState.balance}`], hasEventGap: false });
 }

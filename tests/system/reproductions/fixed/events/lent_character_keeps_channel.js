@@ -22,5 +22,4 @@ await callAction(chief, "change_membership", officer.self.id);
 await waitUntil("the membership has changed", () => officer.privateState.channels.includes("police") === isJoin);
 await callAction(chief, "mark");
 await waitUntil("the marker arrives", () => chat.texts.includes("marker"));
-// A transaction doesn't order its removal against its event.
-expectEqual("the officer's events", chat, { texts: isJoin ? ["the new code is 4711", "marker"] : ["marker"], hasEventGap: !isJoin });
+expectEqual("the officer's events", chat, { texts: isJoin ? ["the new code is 4711", "marker"] : ["marker"], hasEventGap: false });

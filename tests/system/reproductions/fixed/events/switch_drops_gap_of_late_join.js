@@ -26,5 +26,4 @@ if (!IS_CONTROL) cluster.startProcesses("gateway-0");
 await waitUntil("the officer sees the join", () => officer.privateState.channels.includes("police"));
 await requireOk(chief.actions.chat("marker", "police"));
 await waitUntil("the marker arrives", () => chat.texts.includes("marker"));
-console.log(chat);
-expectEqual("whether the officer has the chat or the gap flag", chat.texts.includes("hello") || chat.hasEventGap, true);
+expectEqual("the officer's chat", chat, { texts: ["hello", "marker"], hasEventGap: false });

@@ -1,6 +1,6 @@
 // Channel chat waits while the link from the member's gateway to its shard stalls for 4 s. The member is removed 3 s after the
-// chat's save, and gets neither the chat nor the gap flag. --control omits the stall.
-import { Cluster, IS_CONTROL, expectEqual, recordChat, requireOk, sleep, teleportPlayer } from "../../harness/index.js";
+// chat's save, and does not get the chat. --control omits the stall.
+import { Cluster, IS_CONTROL, expectEqual, pollCondition, recordChat, requireOk, sleep, teleportPlayer } from "../../harness/index.js";
 
 let proxies;
 const configureProcesses = async (cluster) => (proxies = await cluster.addProxies("gateway-0", 1));
@@ -19,6 +19,5 @@ await requireOk(speaker.actions.call("remove_member", listener.self.id));
 await sleep(1000);
 proxies.resumeTraffic();
 await requireOk(listener.actions.call("ping"));
-await sleep(2000);
-// The stall hides the order of the chat and the removal from the gateway.
-expectEqual("the listener's chat", chat, IS_CONTROL ? { texts: ["hello"], hasEventGap: false } : { texts: [], hasEventGap: true });
+await pollCondition(() => chat.texts.length > 0 || chat.hasEventGap, 20_000);
+expectEqual("the listener's chat", chat, { texts: ["hello"], hasEventGap: false });

@@ -1,0 +1,35 @@
+// The staff commands that change a channel membership, while they wait for their barrier indexes.
+#pragma once
+
+#include <deque>
+
+#include "simulation/writer/session_context.h"
+
+namespace nimbara::simulation {
+
+class MembershipQueue {
+ public:
+  explicit MembershipQueue(SessionContext& context) : context_(context) {}
+
+  // Returns true, and keeps the message, if it is such a command in a city with several shards.
+  bool defer_message(const proto::Message& message);
+  struct ReleasedMessage {
+    proto::Message message;
+    std::vector<std::uint64_t> barrier_indexes;
+  };
+  // They are in the order of their arrival.
+  [[nodiscard]] std::vector<ReleasedMessage> take_released_messages();
+  [[nodiscard]] bool has_message(ObjectId target) const;
+  void release_root(ObjectId id);
+
+ private:
+  struct Entry {
+    proto::Message message;
+    std::uint64_t request_number = 0;
+  };
+
+  SessionContext& context_;
+  std::deque<Entry> entries_;
+};
+
+}  // namespace nimbara::simulation
