@@ -48,7 +48,7 @@ export async function checkEvidence(evidence, findings) {
   );
   const actionChecks = new ActionChecks(evidence, replay, observer);
   const clockChecks = new ClockChecks(replay, observer);
-  const eventChecks = new EventChecks(replay, timeline, observer);
+  const eventChecks = new EventChecks(evidence, replay, timeline, observer);
   const scriptChecks = new ScriptChecks(evidence.reloads, replay, observer);
   const scriptedChecks = isScripted
     ? [scriptChecks, new HistoryChecks(evidence, replay, observer)]

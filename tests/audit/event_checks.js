@@ -37,8 +37,8 @@ export class EventChecks {
   #channelLists = new Map();
   #membershipChanges = new Map(); // By character.
 
-  constructor(replay, timeline, observer) {
-    Object.assign(this, { replay, timeline }, observer);
+  constructor({ sessions }, replay, timeline, observer) {
+    Object.assign(this, { sessions, replay, timeline }, observer);
   }
 
   // Runs before the transaction is applied.
@@ -63,6 +63,8 @@ export class EventChecks {
         ...event,
         id,
         stream,
+        shard,
+        index: Number(index),
         order: this.#savedEvents.size,
         actor,
         time,
@@ -73,7 +75,12 @@ export class EventChecks {
     if (action === "chat" && !result) this.#checkChat(transaction);
     if (action?.endsWith("_channel") && !result) {
       const { name: channel } = parseAction(transaction.arguments).fields;
-      getOrInsert(this.#membershipChanges, actor, () => []).push({ action, channel, time });
+      const sendTime = this.sessions
+        .filter(({ character }) => character === actor)
+        .flatMap(({ actions }) => actions)
+        .findLast((sent) => String(sent.sequence) === transaction.action_sequence && sent.time <= time)?.time;
+      const barrierIndexes = transaction.membership_changes?.[0].version.barrier_indexes?.map(Number) ?? [];
+      getOrInsert(this.#membershipChanges, actor, () => []).push({ action, channel, time, sendTime, barrierIndexes });
     }
   }
 
@@ -96,6 +103,8 @@ export class EventChecks {
         if (receiveTimes.has(id)) report("event once", "twice");
         else if (findSuccessorTime(lanes, saved) < Infinity)
           report("event order", "after a later event of its stream");
+        else if (findSuccessorTime(lanes, saved, this.#getOrderingTimeoutMs(saved)) < Infinity)
+          this.reportTiming("event order", `${name} gets ${event.name} ${id} after a later event, without a fault`, time);
         receiveTimes.set(id, time);
         received.push({ order: saved.order, time });
         const versions = this.#listPossibleVersions(session, saved.time, time);
@@ -162,26 +171,28 @@ export class EventChecks {
     return channel === "*" || channels.includes(channel);
   }
 
-  #listChangedChannels(character, actionName, startTime, endTime) {
-    return (this.#membershipChanges.get(character) ?? [])
-      .filter(({ action, time }) => action === actionName && startTime <= time && time <= endTime)
-      .map(({ channel }) => channel);
+  // Without a fault, no event waits long enough to be overtaken.
+  #getOrderingTimeoutMs({ time }) {
+    return this.listFaults(time, time + ORDERING_TIMEOUT_MS).length > 0 ? ORDERING_TIMEOUT_MS : Infinity;
   }
 
-  // An event that is concurrent with a join or a removal raises the flag too. After a switch, every
-  // removal of the retention time counts as concurrent. A gateway that has subscribed to a restarted
-  // replica reports that restart at the switch of an earlier login.
-  #hasGapCause({ character, startTime, frames }, time, isSwitch) {
-    const hasChange = (actionName, durationMs) =>
-      this.#listChangedChannels(character, actionName, time - durationMs, time).length > 0;
-    const followsSwitch = frames
-      .slice(1)
-      .some((other) => other.frame.welcome && other.time <= time && time - other.time <= MAX_STATE_LAG_MS);
+  // A removal takes effect between its sending and its save, at its barrier in the event's shard.
+  #hasRemovalUntil(character, saved, endTime) {
+    return (this.#membershipChanges.get(character) ?? []).some(
+      ({ action, channel, time, sendTime, barrierIndexes }) =>
+        action === "leave_channel" &&
+        channel === saved.channel &&
+        time >= saved.time - MAX_STATE_LAG_MS &&
+        (time <= endTime || (sendTime <= endTime && barrierIndexes[saved.shard] < saved.index)),
+    );
+  }
+
+  // A gateway that has subscribed to a restarted replica reports that restart at the switch of an
+  // earlier login.
+  #hasGapCause({ startTime }, time, isSwitch) {
     return (
       (isSwitch && this.listFaults(startTime, time).some(({ role }) => role === "replica")) ||
-      this.listFaults(time, time).some(({ role }) => role !== "simulation" && role !== "console") ||
-      hasChange("join_channel", MAX_DELIVERY_DELAY_MS) ||
-      hasChange("leave_channel", MAX_DELIVERY_DELAY_MS + (followsSwitch ? RETENTION_MS : 0))
+      this.listFaults(time, time).some(({ role }) => role !== "simulation" && role !== "console")
     );
   }
 
@@ -210,18 +221,14 @@ export class EventChecks {
       if (!(saved.time > frames[0]?.time + MAX_STATE_LAG_MS / 10 && saved.time < end.time))
         continue;
       if (!saved.area && !saved.channel && saved.character !== character) continue;
-      const canWait = this.listFaults(saved.time, saved.time + ORDERING_TIMEOUT_MS).length > 0;
-      const nextTime =
-        receiveTimes.get(saved.id) ?? findSuccessorTime(lanes, saved, canWait ? ORDERING_TIMEOUT_MS : Infinity);
+      const nextTime = receiveTimes.get(saved.id) ?? findSuccessorTime(lanes, saved, this.#getOrderingTimeoutMs(saved));
       const endTime = nextTime < Infinity ? nextTime : saved.time + RETENTION_MS + MAX_DELIVERY_DELAY_MS;
       if (endTime > end.time) continue;
       const isSaveTimeExact = saved.channel && !this.#isFaultActive(saved.time);
       const audienceEndTime = isSaveTimeExact ? saved.time + MAX_STATE_LAG_MS / 10 : endTime;
-      const hasRemovalUntil = (time) =>
-        this.#listChangedChannels(character, "leave_channel", saved.time - MAX_STATE_LAG_MS, time).includes(saved.channel);
       // No version shows a leave that a join of the same batch undoes.
       const isAudienceStable =
-        !hasRemovalUntil(audienceEndTime) &&
+        !this.#hasRemovalUntil(character, saved, audienceEndTime) &&
         this.#listPossibleVersions(session, saved.time, audienceEndTime).every((version) =>
           this.#isEntitled(version, saved),
         );
@@ -233,7 +240,7 @@ export class EventChecks {
       } else if (gapTimes.some((time) => time >= saved.time && time <= endTime)) {
         this.count("event lost in a reported gap");
         const deadline = saved.time + MAX_DELIVERY_DELAY_MS;
-        if (isAudienceStable && !this.#hasOutage(saved.time, deadline) && !hasRemovalUntil(Math.min(deadline, endTime)))
+        if (!this.#hasOutage(saved.time, deadline))
           this.reportTiming("event loss", `${name} gets a gap instead of ${saved.name} ${saved.id}`, saved.time);
       } else {
         this.report(

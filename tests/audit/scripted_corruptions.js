@@ -211,6 +211,18 @@ export const SCRIPTED_CORRUPTIONS = [
     /never gets chat/,
   ],
   [
+    "replace a channel's last chat before a removal by a gap",
+    "event loss|event gap",
+    (evidence) => {
+      for (const { frame } of findScenarioSession(evidence, SCENARIO_ACCOUNTS[1]).frames) {
+        const eventCount = frame.events?.length;
+        frame.events = frame.events?.filter(({ name, payload }) => name !== "chat" || decodeValue(payload).text !== "before the removal");
+        if (frame.events?.length !== eventCount) frame.has_event_gap = true;
+      }
+    },
+    /gap instead of chat/,
+  ],
+  [
     "replace the events by gaps without an outage",
     "event loss|event gap",
     (evidence) => {

@@ -57,25 +57,35 @@ struct Outcomes {
   std::vector<std::string> violations;
 };
 
+// Neither long round trips nor steps of the wall clocks are faults.
+struct Conditions {
+  enum class Distance : std::uint8_t { none, between_hosts, between_districts };
+
+  bool has_faults = false;
+  Distance distance = Distance::none;  // Where the round trip is 60 to 200 ms.
+  bool has_clock_steps = false;
+};
+
 class EventRun {
  public:
-  EventRun(std::uint64_t seed, bool has_faults,
+  EventRun(std::uint64_t seed, const Conditions& conditions,
            std::span<const char* const> sequences = step_sequences)
       : seed_(seed),
-        has_faults_(has_faults),
+        conditions_(conditions),
         sequences_(sequences),
         shard_count_(std::size_t{1} << seed % 3) {}
 
   void run_and_check(Outcomes& outcomes) {
     for (const proto::Object& object : world_.objects()) city_.add_player(ObjectId{object.id()});
     advance_time(6s);
+    if (conditions_.distance != Conditions::Distance::none) add_distance();
     for (int episode = 0; episode < 4; ++episode) {
       send_actions();
-      if (has_faults_) run_fault();
+      if (conditions_.has_faults) run_fault();
       send_actions();
-      advance_time(has_faults_ ? 5s : 1s);
+      advance_time(conditions_.has_faults ? 5s : 1s);
     }
-    advance_time(3s);
+    advance_time(conditions_.distance == Conditions::Distance::none ? 3s : 30s);
     const EventOracle oracle(city_, world_, send_times_);
     for (std::size_t index = 0; index < player_count; ++index)
       check_session(oracle, index, outcomes);
@@ -103,11 +113,40 @@ class EventRun {
     std::ignore = city_.cluster.run_until(record_receipts, duration);
   }
 
+  // The round trip grows in steps, because a sudden delay is a stall.
+  void add_distance() {
+    const bool is_uniform = conditions_.distance == Conditions::Distance::between_hosts;
+    const int site_count = is_uniform ? 1 : static_cast<int>(shard_count_);
+    for (const SimulatedCity::Replica& replica : city_.replicas)
+      replica.host->site = static_cast<int>(replica.shard) % site_count;
+    for (int index = 0; SimulatedHost * node : city_.nodes) node->site = index++ % site_count;
+    const Duration round_trip = scheduler_.draw_duration(60ms, 200ms);
+    constexpr int step_count = 5;
+    for (int step = 1; step <= step_count; ++step) {
+      for (int site = 0; site < site_count; ++site) {
+        for (int other = is_uniform ? site : site + 1; other < site_count; ++other)
+          city_.cluster.get_network().set_round_trip(site, other, round_trip * step / step_count);
+      }
+      advance_time(1s);
+    }
+  }
+
+  void step_wall_clock() {
+    const Duration offset = scheduler_.draw_duration(-60s, 60s);
+    if (const SimulatedCity::Replica* leader =
+            city_.find_leader(static_cast<ShardId>(draw_index(shard_count_)))) {
+      leader->host->step_wall_clock(offset);
+    }
+    city_.gateways[draw_index(city_.gateways.size())]->step_wall_clock(offset);
+    city_.nodes[draw_index(city_.nodes.size())]->step_wall_clock(offset);
+  }
+
   // Consecutive actions often have one actor and one step, which a loan may divide into two
   // records.
   void send_actions() {
     std::size_t actor_index = draw_index(player_count);
     for (int count = 0; count < 8; ++count) {
+      if (conditions_.has_clock_steps && draw_index(2) == 0) step_wall_clock();
       if (draw_index(2) == 0) actor_index = draw_index(player_count);
       const SimulatedCity::Player& actor = city_.players[actor_index];
       const std::size_t channel = draw_index(2);
@@ -202,14 +241,12 @@ class EventRun {
         report_violation("silently loses " + name + oracle.describe_versions(character, saved));
       }
     }
-    for (const Instant time : receipts.gap_times) {
-      if (!has_faults_ && !oracle.has_membership_change(character, time - 1s, time))
-        report_violation("gets a gap flag without a fault or a change of its memberships");
-    }
+    if (!conditions_.has_faults && !receipts.gap_times.empty())
+      report_violation("gets a gap flag without a fault");
   }
 
   std::uint64_t seed_;
-  bool has_faults_;
+  Conditions conditions_;
   std::span<const char* const> sequences_;
   std::size_t shard_count_;
   proto::CreateWorld world_ = make_world(shard_count_);
@@ -220,29 +257,42 @@ class EventRun {
   std::array<Receipts, player_count> receipts_;
 };
 
-Outcomes run_seeds(bool has_faults) {
+Outcomes run_seeds(const Conditions& conditions) {
   const std::uint64_t first_seed = read_environment_number("NIMBARA_EVENT_FIRST_SEED", 1);
   const std::uint64_t seed_count = read_environment_number("NIMBARA_EVENT_SEED_COUNT", 12);
   Outcomes outcomes;
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed)
-    EventRun(seed, has_faults).run_and_check(outcomes);
+    EventRun(seed, conditions).run_and_check(outcomes);
   fmt::print("delivered {}, skipped {}, flagged {}\n", outcomes.delivered_count,
              outcomes.skipped_count, outcomes.flagged_count);
   for (const std::string& violation : outcomes.violations) ADD_FAILURE() << violation;
   return outcomes;
 }
 
-TEST(EventAudienceTest, FlagsAreRareWithoutFaults) {
-  const Outcomes outcomes = run_seeds(/*has_faults=*/false);
-  // One action in 22 joins a channel, emits to it and leaves it, which always raises the flag.
-  EXPECT_LT(outcomes.flagged_count, outcomes.delivered_count / 10);
-  EXPECT_GT(outcomes.skipped_count, 0U);
+TEST(EventAudienceTest, NoFlagWithoutAFault) { EXPECT_GT(run_seeds({}).skipped_count, 0U); }
+
+TEST(EventAudienceTest, NoFlagWithLongRoundTrips) {
+  EXPECT_GT(run_seeds({.distance = Conditions::Distance::between_hosts}).skipped_count, 0U);
+}
+
+TEST(EventAudienceTest, NoFlagWithDistantDistricts) {
+  EXPECT_GT(run_seeds({.distance = Conditions::Distance::between_districts}).skipped_count, 0U);
+}
+
+TEST(EventAudienceTest, NoFlagWithClockSteps) {
+  EXPECT_GT(run_seeds({.has_clock_steps = true}).skipped_count, 0U);
 }
 
 TEST(EventAudienceTest, FaultsCauseNoLeakAndNoSilentLoss) {
-  const Outcomes outcomes = run_seeds(/*has_faults=*/true);
-  EXPECT_GT(outcomes.flagged_count, 0U);
-  EXPECT_LT(outcomes.flagged_count, outcomes.delivered_count / 4);
+  const Outcomes outcomes = run_seeds({.has_faults = true});
+  EXPECT_LT(outcomes.flagged_count, outcomes.delivered_count / 20);
+}
+
+TEST(EventAudienceTest, FaultsWithLongRoundTripsAndClockStepsCauseNoLeakAndNoSilentLoss) {
+  const Outcomes outcomes = run_seeds({.has_faults = true,
+                                       .distance = Conditions::Distance::between_hosts,
+                                       .has_clock_steps = true});
+  EXPECT_LT(outcomes.flagged_count, outcomes.delivered_count / 20);
 }
 
 class PlantedEventBugTest : public testing::TestWithParam<const char*> {};
@@ -256,7 +306,7 @@ TEST_P(PlantedEventBugTest, CausesASilentLoss) {
   Outcomes outcomes;
   for (std::uint64_t seed = 1; seed <= 200 && !testing::Value(outcomes.violations, has_loss);
        ++seed)
-    EventRun(seed, /*has_faults=*/true, sequences).run_and_check(outcomes);
+    EventRun(seed, {.has_faults = true}, sequences).run_and_check(outcomes);
   EXPECT_THAT(outcomes.violations, has_loss);
 }
 

@@ -10,11 +10,9 @@ namespace {
 
 using SavedTransaction = EventOracle::SavedTransaction;
 
-// A gateway maps an event to another shard's trail by its arrival time, which includes its transit.
-// So a character may enter the area this long after the event, as docs/guides/events.md states.
-constexpr Duration max_entry_delay = 250ms;
-// Only the resolution of a trail lets a character that has already left the area get the event.
-constexpr Duration max_exit_advance = 50ms;
+// A character may enter or leave the area of another shard's event this long from its save, which
+// is the resolution of a trail.
+constexpr Duration max_area_offset = 50ms;
 
 bool precedes_in_time(const SavedTransaction& first, const SavedTransaction& second) {
   return first.save_time < second.send_time;
@@ -67,8 +65,7 @@ EventOracle::EventOracle(const SimulatedCity& city, const proto::CreateWorld& wo
   for (const auto& [saved, update] : std::views::values(updates)) {
     if (!update.has_pose() && !update.has_controller_state()) continue;
     std::vector<Version>& versions = versions_.at(ObjectId{update.object()});
-    Version version{saved, versions.back().position, versions.back().state,
-                    update.has_controller_state()};
+    Version version{saved, versions.back().position, versions.back().state};
     if (update.has_pose()) version.position = from_proto(update.pose().position());
     if (update.has_controller_state()) version.state.ParseFromString(update.controller_state());
     versions.push_back(std::move(version));
@@ -84,9 +81,8 @@ bool EventOracle::Version::is_in_audience(ObjectId character, const proto::Event
 
 bool EventOracle::is_permitted(ObjectId character, const SavedEvent& saved) const {
   const auto is_ordered = [&](SavedTransaction first, const SavedTransaction& second) {
-    if (saved.event.has_area() && first.shard != second.shard)
-      first.save_time +=
-          first.shard == saved.transaction.shard ? max_entry_delay : max_exit_advance;
+    if (!saved.event.has_area()) return precedes_in_log_or_time(first, second);
+    if (first.shard != second.shard) first.save_time += max_area_offset;
     return precedes_in_time(first, second);
   };
   return std::ranges::any_of(
@@ -107,14 +103,6 @@ bool EventOracle::is_required(ObjectId character, const SavedEvent& saved) const
     is_always_in_audience &= is_in_audience;
   }
   return is_always_in_audience;
-}
-
-bool EventOracle::has_membership_change(ObjectId character, Instant start_time,
-                                        Instant end_time) const {
-  return std::ranges::any_of(versions_.at(character), [&](const Version& version) {
-    const Instant time = version.transaction.save_time;
-    return version.is_membership_change && start_time <= time && time <= end_time;
-  });
 }
 
 std::string EventOracle::describe_versions(ObjectId character, const SavedEvent& saved) const {

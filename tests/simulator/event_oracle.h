@@ -36,8 +36,6 @@ class EventOracle {
   [[nodiscard]] bool is_permitted(ObjectId character, const SavedEvent& saved) const;
   // Returns whether `character` was certainly in the audience during the event's transaction.
   [[nodiscard]] bool is_required(ObjectId character, const SavedEvent& saved) const;
-  [[nodiscard]] bool has_membership_change(ObjectId character, Instant start_time,
-                                           Instant end_time) const;
   // Lists the versions of `character` near `saved`, with times relative to the event's save.
   [[nodiscard]] std::string describe_versions(ObjectId character, const SavedEvent& saved) const;
 
@@ -48,7 +46,6 @@ class EventOracle {
     SavedTransaction transaction;
     Vector3 position;
     proto::ControllerState state;
-    bool is_membership_change = false;
   };
 
   std::vector<SavedEvent> events_;

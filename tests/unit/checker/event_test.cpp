@@ -70,6 +70,13 @@ TEST_F(EventTest, DetectsListenerOutsideChannel) {
   expect_violation("P17: .* outside its audience");
 }
 
+TEST_F(EventTest, DetectsListenerThatJoinsAfterTheEvent) {
+  run_.run_action(neighbor_id, {}, "join_channel { name: 'radio' }");
+  get_events(neighbor_id).push_back(get_events(actor_id).back());
+  get_events(neighbor_id).back().time += 500ms;
+  expect_violation("P17: .* outside its audience");
+}
+
 TEST_F(EventTest, DetectsLossBeforeLaterEvent) {
   get_events(neighbor_id).pop_front();
   expect_violation("P23: .* is lost");
@@ -128,7 +135,7 @@ TEST_F(EventTest, RequiresAnEventAtAPoseThatItsBatchReplaces) {
   EXPECT_THAT(run_.list_safety_violations(), testing::Not(has_loss));
 }
 
-TEST_F(EventTest, PrivateEventOvertakesChannelChatOnlyAfter2Seconds) {
+TEST_F(EventTest, PrivateEventOvertakesChannelChatOnlyAfter2SecondsOfAFault) {
   run_.run_action(actor_id, {}, "chat { text: 'four' }")
       .mutable_events(0)
       ->set_character(to_number(distant_id));
@@ -140,6 +147,9 @@ TEST_F(EventTest, PrivateEventOvertakesChannelChatOnlyAfter2Seconds) {
   EXPECT_THAT(run_.list_safety_violations(), has_reordering);
   for (ReceivedEvent& event : events) event.time += 2s;
   EXPECT_THAT(run_.list_safety_violations(), testing::Not(has_reordering));
+  EXPECT_THAT(run_.list_timed_violations(), has_reordering);
+  run_.history.harness.faults = {{.start_time = get_step_time(1), .end_time = get_step_time(4)}};
+  EXPECT_THAT(run_.list_timed_violations(), testing::Not(has_reordering));
 }
 
 }  // namespace

@@ -6,7 +6,9 @@
 // transaction. It is then required too, unless the character walks out of the area within 1 s. If
 // that character is borrowed, the event is in the stream that shard 0 relays. An event for
 // everybody or for one character may overtake an area or channel event from 2 s after the latter's
-// save.
+// save, in `check_run` only if a fault window or a slow profile can have delayed it. No version
+// shows a membership within a batch or a loan, so the saved changes also bound a channel's
+// audience: by the order of one log, by their barriers, and otherwise by their times.
 //
 // A required event is lost if a later one of its stream arrives that may not overtake it, or if the
 // session lasts 5 s more; in `check_safety`, until the drain. Only a gap flag between the save and
@@ -23,7 +25,8 @@ namespace {
 
 using enum Promise;
 
-constexpr std::int64_t max_join_delay_us = 250'000;
+// Between the times of two shards' records that neither a log nor a barrier orders.
+constexpr Duration max_concurrent_interval = 250ms;
 constexpr std::int64_t district_margin = std::int64_t{256} * quanta_per_meter;
 // Outside fault windows a gateway decides on an event's audience within this time of its save.
 constexpr Duration max_steady_decision_delay = 1s;
@@ -57,10 +60,46 @@ bool is_in_audience(const proto::Event& event, ObjectId character, const Version
   if (!event.has_channel()) return ObjectId{event.character()} == character;
   if (event.channel() == broadcast_channel_name) return true;
   const proto::ControllerState state = version.get_details().parse_controller_state();
-  const int index = std::ranges::find(state.channels(), event.channel()) - state.channels().begin();
-  return index < state.channels_size() &&
-         (index >= state.join_world_times_us_size() ||
-          event.world_time_us() >= state.join_world_times_us(index) - max_join_delay_us);
+  return std::ranges::count(state.channels(), event.channel()) > 0;
+}
+
+enum class EventOrder : std::uint8_t { before_change, concurrent, after_change };
+
+EventOrder compare_with_change(const Timeline& timeline, const SavedEvent& saved,
+                               const SavedMembershipChange& change) {
+  using enum EventOrder;
+  if (saved.shard == change.shard) {
+    return std::pair(saved.batch, saved.position) < std::pair(change.batch, change.position)
+               ? before_change
+               : after_change;
+  }
+  const std::size_t shard = to_number(saved.shard);
+  const std::uint64_t barrier_index =
+      shard < change.barrier_indexes.size() ? change.barrier_indexes[shard] : 0;
+  const SavedBatch& batch = timeline.batches[saved.batch];
+  const Duration offset = batch.time - timeline.batches[change.batch].time;
+  if (batch.index <= barrier_index || (barrier_index == 0 && offset < -max_concurrent_interval))
+    return before_change;
+  return offset > max_concurrent_interval ? after_change : concurrent;
+}
+
+// Returns whether the saved changes allow that the character's membership at the event was
+// `is_member`, or nothing without such changes. With `may_be_outdated`, a gateway may have decided
+// before another shard's change reached it.
+std::optional<bool> allows_membership(const Timeline& timeline, ObjectId character,
+                                      const SavedEvent& saved, bool is_member,
+                                      bool may_be_outdated) {
+  const auto changes = timeline.membership_changes.find({character, saved.event.channel()});
+  if (changes == timeline.membership_changes.end()) return std::nullopt;
+  bool may_have_begun = changes->second.begin()->second.is_member != is_member;
+  for (const auto& [number, change] : changes->second) {
+    const EventOrder order = compare_with_change(timeline, saved, change);
+    if (may_have_begun &&
+        (order != EventOrder::after_change || (may_be_outdated && change.shard != saved.shard)))
+      return true;
+    may_have_begun = change.is_member == is_member && order != EventOrder::before_change;
+  }
+  return may_have_begun;
 }
 
 }  // namespace
@@ -115,9 +154,10 @@ class EventCheck::SessionCheck {
     };
     const StreamDeliveries& stream = streams_[check_.facts_[event_number].stream];
     const Instant unconditional_time = find_time(stream.unconditional);
-    const bool may_be_overtaken =
-        !is_unconditional(timeline_.events[event_number].event) &&
-        unconditional_time - ordering_timeout >= get_earliest_save_time(event_number);
+    const Instant save_time = get_earliest_save_time(event_number);
+    const bool may_be_overtaken = !is_unconditional(timeline_.events[event_number].event) &&
+                                  unconditional_time - ordering_timeout >= save_time &&
+                                  may_be_delayed({save_time, save_time + ordering_timeout});
     return std::min(find_time(stream.conditional),
                     may_be_overtaken ? Instant::max() : unconditional_time);
   }
@@ -182,8 +222,12 @@ class EventCheck::SessionCheck {
     }
     if (!receipt_times_.try_emplace(number, event.time).second)
       return report(no_duplicate, event, "arrived twice");
-    if (std::ranges::count(timeline_.events[number].placed_ids, client_.character) == 0 &&
-        !has_version(number, event.time, /*is_inside=*/true)) {
+    const SavedEvent& saved = timeline_.events[number];
+    const bool has_inside_version = has_version(number, event.time, /*is_inside=*/true);
+    if (std::ranges::count(saved.placed_ids, client_.character) == 0 &&
+        !allows_membership(timeline_, client_.character, saved, /*is_member=*/true,
+                           has_inside_version)
+             .value_or(has_inside_version)) {
       report(complete_log, event, "arrived outside its audience");
     }
     if (find_successor_time(number) != Instant::max()) {
@@ -237,7 +281,11 @@ class EventCheck::SessionCheck {
                                    [&](Instant time) { return wait.contains(time); })) {
       return;
     }
-    if (is_required_at_placed_pose(saved) || !has_version(number, wait.end, /*is_inside=*/false)) {
+    if (is_required_at_placed_pose(saved) ||
+        (!has_version(number, wait.end, /*is_inside=*/false) &&
+         !allows_membership(timeline_, client_.character, saved, /*is_member=*/false,
+                            /*may_be_outdated=*/false)
+              .value_or(false))) {
       report(seamless_city, id, "is lost without a gap flag that a fault explains");
     }
   }

@@ -176,10 +176,19 @@ struct SavedEvent {
   std::uint32_t content_hash = 0;
   ObjectId actor{};
   std::uint64_t action_sequence = 0;  // 0 unless a player's action emitted it.
-  proto::Event event;                 // Without the payload, and not older than its record.
+  proto::Event event;                 // Without the payload.
   // The roots that its batch has put into its area, and that are there during its transaction.
   std::vector<ObjectId> placed_ids;
   bool has_borrowed_receiver = false;  // Among placed_ids.
+};
+
+// A character's join or removal.
+struct SavedMembershipChange {
+  ShardId shard{};
+  BatchNumber batch = 0;
+  std::uint32_t position = 0;  // That of the first event of its record that follows it.
+  bool is_member = false;
+  std::vector<std::uint64_t> barrier_indexes;  // A log index for each shard, or 0.
 };
 
 struct MessageTransit {
@@ -254,7 +263,10 @@ struct Timeline {
   HashMap<PartitionId, std::vector<BatchNumber>> partition_steps;  // BATCH_STEP only.
   std::vector<std::vector<SavedMap>> shard_maps;                   // By shard, with its own ids.
   std::vector<GroupTransit> group_transits;
-  std::vector<SavedEvent> events;                            // In batch order.
+  std::vector<SavedEvent> events;  // In batch order.
+  // By character and channel, and then by version number.
+  std::map<std::pair<ObjectId, std::string>, std::map<std::uint64_t, SavedMembershipChange>>
+      membership_changes;
   std::map<std::uint64_t, MessageTransit> message_transits;  // By message id.
   std::vector<Instant> checkpoint_times;                     // Ascending, one per shard and index.
   std::vector<Instant> leader_change_times;  // The time of each new leader's first session record.

@@ -22,6 +22,15 @@ void EventRecorder::record_events(const proto::Batch& batch) {
       const proto::Operation::Update& update = operation.update();
       if (update.has_pose()) poses[ObjectId{update.object()}].push_back(update.pose());
     }
+    for (const proto::MembershipChange& change : transaction.membership_changes()) {
+      SavedMembershipChange& saved = state_.timeline.membership_changes[{
+          ObjectId{change.character()}, change.channel()}][change.version().number()];
+      saved = {state_.shard->id, state_.batch_number, event_count + change.event_count(),
+               change.is_member()};
+      constexpr std::uint64_t log_index_mask = (std::uint64_t{1} << 44U) - 1;
+      for (const std::uint64_t index : change.version().barrier_indexes())
+        saved.barrier_indexes.push_back(index & log_index_mask);
+    }
     const ObjectId actor{transaction.actor()};
     for (proto::Event event : transaction.events()) {
       const std::uint32_t position = event_count++;
@@ -30,7 +39,6 @@ void EventRecorder::record_events(const proto::Batch& batch) {
       if (!payload.ParseFromString(std::exchange(*event.mutable_payload(), {}))) payload.Clear();
       const std::uint32_t hash =
           hash_event_content(actor, event.name(), payload.SerializeAsString(), event.channel());
-      event.set_world_time_us(std::max(event.world_time_us(), state_.world_time_us));
       state_.timeline.events.push_back({state_.shard->id, state_.batch_number, position, hash,
                                         actor, transaction.action_sequence(), std::move(event)});
       SavedEvent& saved = state_.timeline.events.back();
