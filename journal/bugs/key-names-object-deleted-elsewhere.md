@@ -9,6 +9,8 @@
   the leader interrupts the lookup, and the node repeats it outside its limit of 256, so that other keys pass.
 - **Changed test.** `k17_search_omits_new_placement` looked up a placement that was on its way over a cut link. That
   lookup now waits, because the destination may have imported and deleted the object. The test reads the output of `apply`.
+  The copy in the outbox would be a proof only if it had never been sent, but the leader sends it at once. A link that
+  fails before the import looks the same to it as one that fails after.
 - **Rejected.** Always waiting for every shard, which would stop all lookups with any district.
 - **Tests.** In `fixed/key_claims/`: `key_names_object_deleted_elsewhere`, `key_lookup_misses_deletion_after_travel` and
   `lookup_waits_only_for_its_owner`.

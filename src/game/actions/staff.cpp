@@ -63,10 +63,12 @@ void send_staff_message(Transaction& transaction, ObjectId target, const Staff& 
   transaction.send_message(transaction.get_actor_id(), target, amount, items, payload);
 }
 
+ObjectId get_recipient(const Staff& staff) {
+  return is_user_command(staff.command()) ? user_directory_id : ObjectId{staff.target()};
+}
+
 void send_command(Transaction& transaction, const Staff& staff) {
-  send_staff_message(
-      transaction, is_user_command(staff.command()) ? user_directory_id : ObjectId{staff.target()},
-      staff);
+  send_staff_message(transaction, get_recipient(staff), staff);
 }
 
 // No erasure could find the reason in this entry of the history, which names no character.
@@ -226,7 +228,16 @@ void issue_script_command(Transaction& transaction, Command command, ObjectId ta
                             transaction.get_record().operations_size());
   staff.set_target(to_number(target));
   emit_staff_event(transaction, "staff_action", staff, proto::RESULT_OK);
-  send_command(transaction, staff);
+  if (transaction.get_store().contains(transaction.get_actor_id()))
+    return send_command(transaction, staff);
+  // The handler has deleted its own object, and a message needs a sender.
+  proto::Object record;
+  record.mutable_data()->set_kind(proto::KIND_RECORD);
+  const ObjectId sender = transaction.create_object(std::move(record));
+  proto::MessagePayload payload;
+  *payload.mutable_staff() = staff;
+  transaction.send_message(sender, get_recipient(staff), 0, {}, payload);
+  transaction.delete_with_contents(sender);
 }
 
 void execute_command(Transaction& transaction, const Staff& staff) {

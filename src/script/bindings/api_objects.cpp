@@ -79,7 +79,8 @@ int create_object(lua_State* state, Invocation& invocation) {
   }
   proto::Action::CreateObject request;
   type != nullptr ? request.set_type_name(name) : request.set_kind(kind);
-  if (game::has_position(kind)) *request.mutable_pose() = to_proto(read_pose(state, options));
+  if (game::has_position(kind))
+    *request.mutable_pose() = to_proto(read_destination(state, options));
   const ObjectId id = game::create_object(transaction, Object{}, request);
   if (!invocation.get_handlers().find(HandlerType::create, name).empty())
     invocation.save_script_state(id, {});

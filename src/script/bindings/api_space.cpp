@@ -36,6 +36,13 @@ InstanceId read_instance(lua_State* state, int index) {
   return InstanceId{instance->id()};
 }
 
+Object read_positioned_root(lua_State* state, int index) {
+  Invocation& invocation = Invocation::get(state);
+  Object root = invocation.get_transaction().get_store().get_root(invocation.read_object(index));
+  game::require(root.has_pose, proto::RESULT_WRONG_KIND);
+  return root;
+}
+
 int measure_distance(lua_State* state, Invocation& /*invocation*/) {
   const Pose first = read_pose(state, 1);
   lua_pushnumber(state, get_distance_m(first, read_pose(state, 2)));
@@ -65,7 +72,7 @@ void gather_carried_characters(game::Transaction& transaction, ObjectId anchor) 
 }
 
 int teleport(lua_State* state, Invocation& invocation) {
-  const Pose destination = read_pose(state, 2);
+  const Pose destination = read_destination(state, 2);
   const Object object = invocation.read_root(1);
   game::require(object.has_pose, proto::RESULT_WRONG_KIND);
   game::require_instance(invocation.get_transaction(), destination.instance, object.id);
@@ -218,14 +225,16 @@ void push_position(lua_State* state, const Pose& pose) {
   lua_setfield(state, -2, "instance");
 }
 
+Pose read_destination(lua_State* state, int index) {
+  if (!lua_islightuserdata(state, index)) return read_pose(state, index);
+  const Object root = read_positioned_root(state, index);
+  Invocation::get(state).get_transaction().record_pose_read(root.id);
+  return root.pose;
+}
+
 Pose read_pose(lua_State* state, int index) {
-  if (lua_islightuserdata(state, index)) {
-    Invocation& invocation = Invocation::get(state);
-    const Object root =
-        invocation.get_transaction().get_store().get_root(invocation.read_object(index));
-    game::require(root.has_pose, proto::RESULT_WRONG_KIND);
-    return invocation.read_root_pose(root);
-  }
+  if (lua_islightuserdata(state, index))
+    return Invocation::get(state).read_root_pose(read_positioned_root(state, index));
   if (!lua_istable(state, index))
     raise_error(state, "a position must be an Object, or a table with x and y");
   const int first = push_options(state, index, {"x", "y", "z", "heading", "instance"});

@@ -73,6 +73,7 @@ void FieldUpdater::update_with_contents(ObjectId root, Instant deadline) {
     while (!update_object(id, context_.environment.get_time() < deadline)) {
     }
   };
+  locked_root_ids_.erase(root);
   update_fully(root);
   std::ranges::for_each(writer_.get_store().collect_contents(root), update_fully);
 }
