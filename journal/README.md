@@ -99,6 +99,7 @@ The [manual](../docs) describes the present.
 - [When a gateway reads its players](player-reads.md)
 - [Selecting and encoding a client's updates](view-encoding.md)
 - [Views as layered streams of shared bytes](layered-streams.md)
+- [Views that are complete, or say that they are not](complete-views.md)
 - [Views as deltas between shared snapshots of tiles](view-deltas.md)
 - [Views as bit masks over shared blocks](view-blocks.md)
 - [Delivering events once](event-delivery.md)

@@ -94,6 +94,7 @@ typedef struct nimbara_update {
   size_t object_count;
   nimbara_player player;
   const nimbara_velocity* velocities; /* One for each of `objects`. */
+  int is_view_incomplete;             /* `objects` may lack some that are in range. */
 } nimbara_update;
 
 /* Set `size` to sizeof(nimbara_options), and the unused members to 0. */

@@ -92,12 +92,14 @@ const nimbara_update& UpdateCollector::finish_update() {
              {to_number(client_->get_character()), state.last_move_sequence,
               convert_pose(state.pose.position, state.pose.heading), state.balance,
               client_->get_clock_rate(), to_number(state.pose.instance)},
-             velocities_.data()};
+             velocities_.data(),
+             is_view_incomplete_ ? 1 : 0};
   return update_;
 }
 
 void UpdateCollector::handle_frame(const ViewFrame& frame) {
   is_view_stale_ = true;
+  is_view_incomplete_ = frame.is_view_incomplete;
   for (const ObjectId id : frame.removals) {
     add_event({.type = NIMBARA_EVENT_OBJECT_REMOVED, .object = to_number(id)});
   }

@@ -51,6 +51,7 @@ class UpdateCollector final : public ClientObserver {
 
   const Client* client_ = nullptr;
   bool is_view_stale_ = false;
+  bool is_view_incomplete_ = false;
   std::vector<nimbara_event> events_;
   std::deque<std::string> strings_;  // The storage of events_.
   // The indexes of the events that lack their text, with their objects' states.

@@ -70,6 +70,7 @@ struct ViewFrame {
   std::span<const ShardPosition> positions;
   // The last states of the removed objects; with is_reset, of the whole previous view.
   std::span<const ViewObject> discarded_objects;
+  bool is_view_incomplete = false;  // Until a later frame, the view may lack objects in range.
 };
 
 struct HeldItem {

@@ -195,6 +195,11 @@ export class Client extends Emitter<ClientEvents> {
     return this.#inspector.inspection;
   }
 
+  /** Whether `objects` may lack some that are in range, as while a district is silent. A `frame` follows when that ends. */
+  get isViewIncomplete(): boolean {
+    return this.#view.isIncomplete;
+  }
+
   /** Below 1 while the character's partition is overloaded. */
   get clockRate(): number {
     return this.#clockRate;

@@ -219,11 +219,28 @@ export class Movement {
   }
 }
 
+// Of the members of a cycle, one with the highest rank leads the group.
+const LEADER_RANKS: Partial<Record<WorldObject["kind"], number>> = { player_character: 1, npc_pedestrian: 1, npc_vehicle: 2, player_vehicle: 2, container: 3 };
+
+// Returns the member that `group` follows, or nothing if that one is not in view.
+function findRoot(character: WorldObject, group: WorldObject[]): WorldObject | undefined {
+  const path: WorldObject[] = [];
+  let member: WorldObject | undefined = character;
+  while (member && !path.includes(member)) {
+    const parent: ObjectId | undefined = member.parent;
+    if (parent === undefined) return member;
+    path.push(member);
+    member = group.find(({ id }) => id === parent);
+  }
+  const getRank = ({ kind }: WorldObject) => LEADER_RANKS[kind] ?? 4;
+  return member && path.slice(path.indexOf(member)).sort((first, second) => getRank(second) - getRank(first) || Number(first.id - second.id))[0];
+}
+
 // The speed is 0 unless `group` follows the moves of `character`.
 function getMovementLimits(character: WorldObject, group: WorldObject[], world: World): Pick<Steering, "maxSpeed" | "canFly"> {
   const immobile = { maxSpeed: 0, canFly: false };
   if (character.health === 0 || group.some(({ isFrozen }) => isFrozen)) return immobile;
-  const root = group.find(({ parent }) => parent === undefined);
+  const root = findRoot(character, group);
   const driver = root?.riders.find((id) => group.some((member) => member.id === id && member.health > 0));
   if (!root || (root !== character && driver !== character.id)) return immobile;
   const type = world.types.get(root.typeName);

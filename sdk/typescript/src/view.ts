@@ -42,6 +42,7 @@ export class View {
   readonly objects = new Map<ObjectId, WorldObject>();
   readonly doors = new Set<WorldObject>();
   readonly entries = new Map<ObjectId, ViewEntry>();
+  isIncomplete = false;
   #decoder = new ViewDecoder();
   // Absent since the last welcome. One that enters again keeps its identity.
   #formerEntries = new Map<ObjectId, ViewEntry>();
@@ -52,6 +53,7 @@ export class View {
   applyFrame(frame: proto.Frame, world: World, clockRate: number, now: number): ViewChanges {
     const changes: ViewChanges = { added: [], removed: [], changed: [], updated: [] };
     const { midIntervalTicks = 1, farIntervalTicks = 1 } = world.definition.view ?? {};
+    this.isIncomplete = frame.isViewIncomplete;
     this.#now = now;
     this.#timing = { slot: Number(frame.slot), stepDuration: world.stepDurationMs, midIntervalTicks, farIntervalTicks, clockRate };
     if (frame.welcome) {

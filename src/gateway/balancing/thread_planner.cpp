@@ -28,6 +28,9 @@ constexpr double min_occupancy_for_latency = 0.35;
 // A session moves without a first frame before its login, so a mass login starts threads earlier.
 constexpr std::size_t min_mass_login_count = 32;
 constexpr double mass_login_occupancy = 0.6;
+// Below this share, a round waits longer for a CPU than it runs. A further mirror would add to
+// that.
+constexpr double starved_round_cpu_share = 0.5;
 // The load of the remaining threads after a reduction is at most this.
 constexpr double reduced_cpu_share = 0.5;
 constexpr Duration reduced_round_duration = 12ms;
@@ -112,6 +115,8 @@ void ThreadCountPlanner::record_load(std::size_t session_count, const ThreadLoad
   if (now >= reduction_time_) --new_count;
   const std::size_t min_count = (session_count + sessions_per_thread_ - 1) / sessions_per_thread_;
   new_count = std::min(std::max(new_count, min_count), max_thread_count_);
+  if (load.round_cpu_share < starved_round_cpu_share)
+    new_count = std::min(new_count, thread_count_);
   if (std::exchange(thread_count_, new_count) != new_count)
     growth_time_ = reduction_time_ = Instant::max();
 }

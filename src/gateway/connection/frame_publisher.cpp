@@ -17,7 +17,7 @@ bool has_content(const proto::Frame& frame) {
   return !frame.view().empty() || frame.has_welcome() || frame.has_own_pose() ||
          !frame.results().empty() || frame.has_definition() || frame.has_private_change() ||
          frame.has_inspection_change() || !frame.events().empty() || frame.has_event_gap() ||
-         frame.has_world_fields();
+         frame.has_world_fields() || !frame.postures().empty();
 }
 
 }  // namespace
@@ -59,7 +59,14 @@ void FramePublisher::follow_character(const Object& character) {
   if (subscription_.is_refused()) {
     channel_.close_connection(CloseMessage::REASON_UNAVAILABLE,
                               "the views of this gateway's players cover too many cells");
+  } else if (positions_.has_lost_position(subscription_.get_shards())) {
+    expire_after_record_loss();
   }
+}
+
+void FramePublisher::expire_after_record_loss() {
+  channel_.close_connection(CloseMessage::REASON_EXPIRED,
+                            "the log has lost records that this session has seen");
 }
 
 bool FramePublisher::can_start_view(Instant now) {
@@ -72,7 +79,8 @@ bool FramePublisher::can_start_view(Instant now) {
 }
 
 bool FramePublisher::is_view_complete(Instant now) {
-  return subscription_.is_ready() && positions_.can_start_view(subscription_.get_shards(), now);
+  return subscription_.is_ready() && !positions_.has_lost_position(subscription_.get_shards()) &&
+         positions_.can_start_view(subscription_.get_shards(), now);
 }
 
 void FramePublisher::set_welcome(const proto::SessionProof& proof,
@@ -120,6 +128,10 @@ void FramePublisher::prepare_round(const Object* character) {
         context_.definition.find_terrain(round_character_->pose.instance));
   }
   if (subscription_.is_refused()) return;
+  if (must_await_cells()) {
+    round_character_ = nullptr;
+    return;
+  }
   const MemberWait wait = find_member_wait(context_.feeds.world, context_.feeds.links, *viewpoint_);
   if (wait == MemberWait::holder_topic) round_character_ = nullptr;
   if (wait != MemberWait::transit) {
@@ -131,10 +143,22 @@ void FramePublisher::prepare_round(const Object* character) {
   if (now < transit_deadline_) round_character_ = nullptr;
 }
 
+// The shard still sends the character's steps, but does not answer the cells around it. Frames
+// would move the character through an empty area for as long as that lasts.
+bool FramePublisher::must_await_cells() {
+  const ShardId shard = lookup_.get_shard();
+  return std::ranges::count(subscription_.list_awaited_shards(viewpoint_->pose), shard) > 0 &&
+         viewpoint_ == round_character_ &&
+         context_.feeds.links.find_feed(shard)->monitor.is_only_receiving();
+}
+
 void FramePublisher::publish_round(const std::optional<Round>& round, FrameScratch& scratch,
                                    Instant now) {
   events_.get_delivery().start_round(now, context_.definition.get_policy().slot_duration);
   if (round_character_ == nullptr) return;
+  const std::uint64_t gap_count = context_.feeds.scheduler.get_gap_count();
+  if (std::exchange(feed_gap_count_, gap_count) != gap_count && is_established_)
+    postponed_slot_count_ += context_.definition.get_policy().discovery_period;
   if (!is_established_) {
     // Since the join, the character may have teleported, and a stalled feed may have resumed.
     if (!can_send_welcome(*round_character_) || !is_view_complete(now)) return;
@@ -166,7 +190,7 @@ std::optional<FramePlan> FramePublisher::plan_frame(const Round& round, const Ob
     FramePlan plan = make_frame_plan(policy, round, view_phase_);
     // Entries are overdue, and the client may be congested again before its phase selects them.
     plan.has_tile_updates |=
-        round.new_slot_count > 0 && postponed_slot_count_ >= policy.discovery_period;
+        (round.new_slot_count > 0 || round.type == Round::Type::early) && are_entries_overdue();
     if (plan.has_tile_updates) postponed_slot_count_ = 0;
     return plan;
   }
@@ -178,8 +202,12 @@ std::optional<FramePlan> FramePublisher::plan_frame(const Round& round, const Ob
   return FramePlan{.has_near_set = !is_congested, .is_throttled = true};
 }
 
-void FramePublisher::send_frame(const FramePlan& plan, const Object& character,
-                                FrameScratch& scratch, Instant now) {
+bool FramePublisher::are_entries_overdue() const {
+  return postponed_slot_count_ >= context_.definition.get_policy().discovery_period;
+}
+
+void FramePublisher::send_frame(FramePlan plan, const Object& character, FrameScratch& scratch,
+                                Instant now) {
   proto::Frame& frame = *scratch.message.mutable_frame();
   frame.Clear();
   if (plan.is_first_frame) write_welcome(character, *frame.mutable_welcome());
@@ -198,21 +226,26 @@ void FramePublisher::send_frame(const FramePlan& plan, const Object& character,
     sent_world_field_change_count_ = world_fields.get_change_count();
   }
   positions_.erase_reached_positions();
+  plan.may_lack_objects = are_entries_overdue() ||
+                          !subscription_.list_awaited_shards(viewpoint_->pose).empty() ||
+                          positions_.is_any_feed_behind(subscription_.get_shards());
   view_.write_frame(scratch.workspace, plan, character, *viewpoint_, frame);
   if (plan.is_first_frame && !is_resumed_ && !context_.feeds.world.has_private_state(character))
     private_view_.write_lent_character(character, frame);
   private_view_.write_character(character, plan.is_throttled, frame);
   // An item that moves between the two must not show in both.
   if (!plan.is_throttled || frame.has_private_change())
-    private_view_.write_inspection(character, plan.is_throttled, frame);
+    private_view_.write_inspection(character, context_.feeds.links, plan.is_throttled, frame);
   events_.write_events(character, *viewpoint_, frame);
   const ShardId shard = lookup_.get_shard();
-  const std::uint32_t rate =
-      context_.feeds.scheduler.get_clock_rate_permille(shard, character.pose.position);
-  if (std::exchange(sent_clock_rate_permille_, rate) == rate && !has_content(frame) &&
-      !events_.get_delivery().are_positions_due(now)) {
+  const std::uint32_t rate = context_.feeds.scheduler.get_clock_rate_permille(
+      shard, character.pose.position, context_.feeds.world.get_last_partition(character));
+  if (sent_clock_rate_permille_ == rate && is_sent_view_incomplete_ == frame.is_view_incomplete() &&
+      !has_content(frame) && !events_.get_delivery().are_positions_due(now)) {
     return;
   }
+  sent_clock_rate_permille_ = rate;
+  is_sent_view_incomplete_ = frame.is_view_incomplete();
   events_.get_delivery().write_positions(frame);
   positions_.write_positions(subscription_.get_shards(), frame);
   frame.set_is_notice(plan.is_notice);

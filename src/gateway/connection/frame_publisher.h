@@ -47,6 +47,7 @@ class FramePublisher {
   // Subscribes to the view of `character`, or closes the channel if that is refused. A login's
   // first subscription waits while the feed has a backlog of snapshots.
   void follow_character(const Object& character);
+  void expire_after_record_loss();
   [[nodiscard]] bool must_defer_subscription() const;
   [[nodiscard]] bool has_subscribed() const { return viewpoint_ != nullptr; }
   // Returns whether the mirror has everything for the first frame.
@@ -65,11 +66,12 @@ class FramePublisher {
   void publish_round(const std::optional<Round>& round, FrameScratch& scratch, Instant now);
 
  private:
+  [[nodiscard]] bool must_await_cells();
+  [[nodiscard]] bool are_entries_overdue() const;
   [[nodiscard]] bool needs_notice(const Round& round) const;
   [[nodiscard]] std::optional<FramePlan> plan_frame(const Round& round, const Object& character,
                                                     Instant now);
-  void send_frame(const FramePlan& plan, const Object& character, FrameScratch& scratch,
-                  Instant now);
+  void send_frame(FramePlan plan, const Object& character, FrameScratch& scratch, Instant now);
   void write_welcome(const Object& character, proto::Frame::Welcome& welcome) const;
 
   GatewayContext& context_;
@@ -85,11 +87,13 @@ class FramePublisher {
   const Object* viewpoint_ = nullptr;  // Likewise: the character, or the one that it spectates.
   std::uint64_t view_phase_ = 0;       // Sessions of equal phase get outer tiers in the same slots.
   std::uint64_t postponed_slot_count_ = 0;  // Since the latest planned tile updates.
+  std::uint64_t feed_gap_count_ = 0;        // RoundScheduler::get_gap_count at the latest round.
   // The slot of the latest early round that has served the session.
   Slot early_slot_{};
   std::uint64_t sent_world_field_change_count_ = 0;
   std::uint64_t sent_definition_change_count_ = 0;
   std::uint32_t sent_clock_rate_permille_ = 0;
+  bool is_sent_view_incomplete_ = false;
   ViewSubscription subscription_;
   ClientView view_;
   PrivateView private_view_;

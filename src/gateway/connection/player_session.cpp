@@ -191,18 +191,13 @@ bool PlayerSession::try_complete_join(Instant now) {
 void PlayerSession::check_record_loss(Instant now) {
   if (!get_proof() || !lookup_.detect_record_loss(inputs_.get_queue().get_applied_sequence(), now))
     return;
-  expire_after_record_loss();
+  frames_.expire_after_record_loss();
 }
 
 void PlayerSession::handle_forced_recovery(ShardId shard, LogIndex surviving_index) {
   if (frames_.is_established() && (shard == get_shard() || frames_.is_showing_shard(shard)) &&
       channel_.get_frame_summary().get_shown_index(shard) > surviving_index)
-    expire_after_record_loss();
-}
-
-void PlayerSession::expire_after_record_loss() {
-  channel_.close_connection(CloseMessage::REASON_EXPIRED,
-                            "the log has lost records that this session has seen");
+    frames_.expire_after_record_loss();
 }
 
 void PlayerSession::send_advice() {

@@ -107,7 +107,6 @@ class PlayerSession {
   void forward_inputs(Instant now);
   [[nodiscard]] const Object* find_controlled_character();
   void forward_immediate_logout();
-  void expire_after_record_loss();
 
   GatewayContext& context_;
   PlayerChannel& channel_;

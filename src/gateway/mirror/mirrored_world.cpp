@@ -16,6 +16,8 @@ void MirroredWorld::install_definition(const proto::WorldDefinition& definition)
 
 bool MirroredWorld::apply_update(ShardFeed& feed, const proto::FeedUpdate& update) {
   update_slot_ = Slot{update.batch().slot()};
+  update_tick_ = Tick{update.batch().tick()};
+  update_partition_ = PartitionId{update.batch().partition()};
   incremental_shard_ = update.is_reset() ? std::nullopt : std::optional(feed.shard);
   return mirror_.apply_update(feed, update);
 }
@@ -23,23 +25,30 @@ bool MirroredWorld::apply_update(ShardFeed& feed, const proto::FeedUpdate& updat
 void MirroredWorld::begin_round() {
   tiles_.begin_round();
   groups_.rebuild_groups();
+  former_links_.erase_expired_links(tiles_.get_round_number());
   doors_.refresh_coupled_doors(get_store());
 }
 
 void MirroredWorld::handle_movement(std::span<const ObjectIndex> indexes) {
   tiles_.record_steps(indexes, update_slot_);
+  for (const ObjectIndex index : indexes) last_partitions_[index] = update_partition_;
 }
 
 void MirroredWorld::handle_upsert(ObjectIndex index, const Object* before) {
   if (index >= objects_.size()) {
     objects_.resize(index + 1);
     holder_revisions_.resize(index + 1);
+    last_partitions_.resize(index + 1);
   }
   const Object& object = get_store().get_elements()[index];
   tiles_.record_change(index);
   if (before == nullptr || !std::ranges::equal(before->data->links(), object.data->links())) {
     groups_.invalidate_object(index);
+    if (before != nullptr)
+      former_links_.record_change(*before, object, tiles_.get_round_number() + 1);
   }
+  if (before == nullptr || before->tick != object.tick || before->epoch != object.epoch)
+    last_partitions_[index] = object.tick == update_tick_ ? update_partition_ : PartitionId{};
   if (object.is_lent() && (before == nullptr || !before->is_lent())) ++objects_[index].loan_count;
   if (before != nullptr && (before->pose.position != object.pose.position ||
                             before->pose.instance != object.pose.instance)) {

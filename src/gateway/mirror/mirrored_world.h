@@ -5,6 +5,7 @@
 
 #include "gateway/mirror/door_index.h"
 #include "gateway/mirror/field_filter.h"
+#include "gateway/mirror/former_link_table.h"
 #include "gateway/mirror/group_table.h"
 #include "gateway/mirror/tile_table.h"
 #include "gateway/upstream/city_mirror.h"
@@ -30,6 +31,7 @@ class MirroredWorld final : private MirrorObserver {
   [[nodiscard]] const ObjectStore& get_store() const { return mirror_.get_store(); }
   [[nodiscard]] TileTable& get_tiles() { return tiles_; }
   [[nodiscard]] const GroupTable& get_groups() const { return groups_; }
+  [[nodiscard]] const FormerLinkTable& get_former_links() const { return former_links_; }
   [[nodiscard]] const DoorIndex& get_doors() const { return doors_; }
   [[nodiscard]] bool has_private_state(const Object& holder) const {
     return mirror_.get_merged_store().has_private_state(holder);
@@ -60,6 +62,10 @@ class MirroredWorld final : private MirrorObserver {
   [[nodiscard]] std::uint64_t get_continuity_id(const Object& root) const {
     return objects_[get_store().get_index(root)].continuity_id;
   }
+  // Returns the partition that has saved the root's latest change, or PartitionId{} if unknown.
+  [[nodiscard]] PartitionId get_last_partition(const Object& root) const {
+    return last_partitions_[get_store().get_index(root)];
+  }
 
  private:
   struct TrackedObject {
@@ -79,15 +85,20 @@ class MirroredWorld final : private MirrorObserver {
   FieldFilter field_filter_;
   TileTable tiles_;
   GroupTable groups_;
+  FormerLinkTable former_links_;
   DoorIndex doors_;
-  // Both by ObjectIndex.
+  // All three by ObjectIndex.
   std::vector<TrackedObject> objects_;
   std::vector<std::uint64_t> holder_revisions_;
+  std::vector<PartitionId> last_partitions_;
   std::uint64_t last_holder_revision_ = 0;
   std::uint64_t last_continuity_id_ = 0;
   // The shard of the update that is being applied. Absent for a snapshot, which omits states.
   std::optional<ShardId> incremental_shard_;
-  Slot update_slot_{};  // The slot of that update.
+  // These describe the batch of that update.
+  Slot update_slot_{};
+  Tick update_tick_{};
+  PartitionId update_partition_{};
 };
 
 }  // namespace nimbara::gateway

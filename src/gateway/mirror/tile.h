@@ -5,6 +5,7 @@
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "objects/object_store.h"
@@ -47,6 +48,11 @@ struct TileKey {
 struct ElementState : RowFields {
   // It changes with the element's TileMember.
   [[nodiscard]] std::uint32_t get_version() const { return (*this)[version_index]; }
+  [[nodiscard]] Vector3 get_position() const {
+    return {static_cast<std::int32_t>((*this)[x_field]),
+            static_cast<std::int32_t>((*this)[y_field]),
+            static_cast<std::int32_t>((*this)[z_field])};
+  }
   [[nodiscard]] bool has_links() const { return ((*this)[flags_index] & links_flag) != 0; }
   // Both compare 15 bits, so they are true once in a while for an object at rest.
   // The first returns the periods from the latest change to `period`, at most max_period_count.
@@ -105,6 +111,11 @@ struct MemberList : ReferenceCounted<MemberList> {
 };
 
 struct TileSnapshot : ReferenceCounted<TileSnapshot> {
+  struct Bounds {
+    Vector3 low;
+    Vector3 high;
+  };
+
   TileSnapshot(boost::intrusive_ptr<const MemberList> list,
                std::vector<ElementState> element_states)
       : member_list(std::move(list)), states(std::move(element_states)) {}
@@ -123,6 +134,7 @@ struct TileSnapshot : ReferenceCounted<TileSnapshot> {
   mutable RoundNumber cache_round = 0;
   boost::intrusive_ptr<const MemberList> member_list;
   std::vector<ElementState> states;
+  mutable std::optional<Bounds> bounds;  // The cache of collect_distant_elements.
 };
 using SnapshotPointer = boost::intrusive_ptr<const TileSnapshot>;
 

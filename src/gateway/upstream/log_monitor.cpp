@@ -61,6 +61,7 @@ void LogMonitor::record_leader_change(Instant now) {
 
 void LogMonitor::record_update(Instant now) {
   update_time_ = now;
+  if (now - drained_time_ > max_lag / 2) backlog_time_ = now;
   // A backlog also delays the poll that sends the next probe.
   if (!std::exchange(has_new_update_, true) && !is_probe_pending_) wait_start_time_ = now;
   if (now - std::max({probe_time_, answer_time_, receipt_time_}) < receipt_interval) return;
@@ -73,12 +74,19 @@ bool LogMonitor::is_lagging(Instant now) const {
   return last_wait_ > max_lag || (is_waiting && now - wait_start_time_ > max_lag);
 }
 
+// The wait of a probe outlasts the backlog that has delayed it.
+bool LogMonitor::has_recent_backlog(Instant now) const { return now < backlog_time_ + 2 * max_lag; }
+
 std::uint32_t LogMonitor::get_silence_ms() const {
   if (is_leader_new_ && is_resuming(drained_time_)) return 0;
   return static_cast<std::uint32_t>(std::min<Duration>(get_silence(), 1h) / 1ms);
 }
 
 bool LogMonitor::is_silent() const { return get_silence() > GatewayTiming::max_stable_silence; }
+
+bool LogMonitor::is_only_receiving() const {
+  return is_silent() && drained_time_ < update_time_ + GatewayTiming::max_stable_silence;
+}
 
 bool LogMonitor::is_stalled() const { return get_silence() > GatewayTiming::stall_timeout; }
 

@@ -41,12 +41,17 @@ class LogMonitor {
   // Returns whether probes wait behind a backlog of feed updates. A stall of the log does not
   // count.
   [[nodiscard]] bool is_lagging(Instant now) const;
+  // Returns whether this thread has recently been slow to read the feed. If it lags without that,
+  // the cause is a long or slow link.
+  [[nodiscard]] bool has_recent_backlog(Instant now) const;
   // The time without an answer, up to the last poll that found no feed update. An answer that may
   // wait behind the gateway's own backlog is no sign of a failed link, so overload causes no
   // switch. Nor does the wait for a new leader's snapshot, while is_resuming.
   [[nodiscard]] std::uint32_t get_silence_ms() const;
   // Returns whether the silence is longer than in a healthy shard.
   [[nodiscard]] bool is_silent() const;
+  // Returns whether the shard is silent although its updates still arrive.
+  [[nodiscard]] bool is_only_receiving() const;
   // Returns whether the silence is longer than a leader change takes.
   [[nodiscard]] bool is_stalled() const;
   [[nodiscard]] proto::FromGateway::Heartbeat make_heartbeat(Instant now) const;
@@ -70,6 +75,7 @@ class LogMonitor {
   Instant confirmed_time_;
   Instant requested_time_;
   Instant drained_time_;  // The time of the latest poll without a new update.
+  Instant backlog_time_;  // The time of the latest update that long followed such a poll.
   Instant resumption_end_time_;
   Instant stable_time_;  // From this time on the answers count as uninterrupted.
 };

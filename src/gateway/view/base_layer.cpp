@@ -9,7 +9,7 @@ namespace {
 
 bool is_near_tile(const FrameScope& scope, const TileKey& key) {
   return key.intersects_circle(
-      scope.instance, scope.center,
+      scope.instance, scope.viewpoint,
       scope.policy.near_radius + scope.policy.near_margin + max_viewer_displacement);
 }
 
@@ -19,10 +19,16 @@ bool is_tile_needed(const FrameScope& scope, const ViewedTile& viewed) {
   return !is_empty && scope.is_in_range(tile.key, tile_keep_margin);
 }
 
-RowSelection choose_rows(const FrameScope& scope, const FramePlan& plan, const TileKey& key) {
+// An object enters the view only with a row, so that row can't wait for the turn of its tier.
+RowSelection choose_rows(const FrameScope& scope, const FramePlan& plan, const ViewedTile& viewed) {
+  const TileKey& key = viewed.tile->key;
   const bool is_far = key.is_coarse && !key.intersects_circle(scope.instance, scope.center,
                                                               scope.policy.mid.entry_radius);
-  return is_far ? plan.far_rows : plan.mid_rows;
+  const RowSelection rows = is_far ? plan.far_rows : plan.mid_rows;
+  const ViewRange range{scope.viewpoint, scope.policy.get_tier(key.is_coarse).entry_radius};
+  return rows == RowSelection::all || has_element_entered(*viewed.base, viewed.tile->states, range)
+             ? RowSelection::all
+             : rows;
 }
 
 bool has_withheld_member(const WithheldObjects& withheld, const TileSnapshot& snapshot) {
@@ -87,10 +93,10 @@ void BaseLayer::write_updates(const FrameScope& scope, const FramePlan& plan) {
   workspace.updates.assign(tiles_.size(), {});
   std::optional<HashSet<ObjectId>> known_ids;
   for (const std::uint32_t number : workspace.tile_numbers) {
-    const auto& [tile, base] = tiles_[number];
-    if (has_withheld_member(scope.withheld, *base)) detach_frozen_objects(scope, number);
+    const ViewedTile& viewed = tiles_[number];
+    if (has_withheld_member(scope.withheld, *viewed.base)) detach_frozen_objects(scope, number);
     workspace.updates[number] =
-        workspace.encoder.encode_update(*tile, *base, choose_rows(scope, plan, tile->key));
+        workspace.encoder.plan_update(*viewed.tile, *viewed.base, choose_rows(scope, plan, viewed));
     if (known_ids || can_all_entries_enter(scope, workspace.updates[number])) continue;
     visit_object_ids([&ids = known_ids.emplace()](ObjectId id) { ids.insert(id); });
   }
@@ -183,7 +189,7 @@ void BaseLayer::add_tiles(const FrameScope& scope) {
   std::vector<Tile*>& tiles = scope.workspace.tiles;
   tiles.clear();
   for (const bool is_coarse : {false, true}) {
-    const ViewPolicy::Tier& tier = is_coarse ? scope.policy.far : scope.policy.mid;
+    const ViewPolicy::Tier& tier = scope.policy.get_tier(is_coarse);
     table_.collect_tiles(is_coarse, scope.instance, scope.center, tier.exit_radius, tiles);
   }
   for (Tile* tile : tiles) add_tile(scope, *tile);
@@ -199,27 +205,29 @@ void BaseLayer::write_update(const FrameScope& scope, std::uint32_t number,
   ByteBuffer& output = workspace.output;
   const std::size_t section_start = output.get_size();
   const std::size_t start = begin_section(SectionType::tile_update, number, output);
-  if (!update.target) {
-    append_tile_update(viewed.tile->key, *viewed.base, *workspace.encoder.get_empty_snapshot(),
-                       output);
+  const bool is_dropped = !update.target;
+  if (is_dropped) {
+    update = {workspace.encoder.get_empty_snapshot()};
   } else if (has_withheld_member(scope.withheld, *update.target) ||
              (known_ids && !can_all_entries_enter(scope, update))) {
-    update.target = omit_members(*update.target, [&](const TileMember& member, std::uint32_t) {
+    update = {omit_members(*update.target, [&](const TileMember& member, std::uint32_t) {
       return scope.withheld.contains(member.id) ||
              (known_ids && !known_ids->contains(member.id) && !scope.can_enter_view(member.index));
-    });
-    append_tile_update(viewed.tile->key, *viewed.base, *update.target, output);
-  } else {
-    output.append_range(workspace.encoder.get_buffer(), update.bytes);
+    })};
   }
+  const TileKey& key = viewed.tile->key;
+  ElementSet distant_elements = collect_distant_elements(*update.target, scope.get_range(key));
+  workspace.encoder.append_update(key, viewed.get_filtered_base(), update, distant_elements,
+                                  output);
   if (output.get_size() == start) {
     output.truncate_bytes(section_start);
   } else {
     output.end_sized_part(start);
   }
   viewed.base = std::move(update.target);
-  if (!viewed.base) {
-    table_.release_tile(*std::exchange(viewed.tile, nullptr));
+  viewed.distant_elements = std::move(distant_elements);
+  if (is_dropped) {
+    table_.release_tile(*std::exchange(viewed, {}).tile);
     unused_numbers_.push_back(number);
   } else if (is_near_tile(scope, viewed.tile->key)) {
     near_tiles_.push_back({viewed.tile->key, number, viewed.tile});
@@ -232,6 +240,7 @@ void BaseLayer::detach_frozen_objects(const FrameScope& scope, std::uint32_t num
   SnapshotPointer& base = tiles_[number].base;
   base = omit_members(*base, [&](const TileMember& member, std::uint32_t element) {
     if (!scope.withheld.is_frozen(member.id)) return false;
+    if (tiles_[number].distant_elements.contains(element)) return true;
     output.append_varint(element);
     add_loose_object(member.id);
     return true;
@@ -242,10 +251,13 @@ void BaseLayer::detach_frozen_objects(const FrameScope& scope, std::uint32_t num
 void BaseLayer::settle_loose_objects(const FrameScope& scope) {
   std::erase_if(loose_ids_, [&](ObjectId id) {
     if (scope.withheld.is_frozen(id)) return false;
-    const Tile* tile = table_.find_location(id).tile;
-    if (tile == nullptr || !has_tile(*tile) || scope.withheld.contains(id)) {
-      append_removal_section(id, scope.workspace.output);
+    const auto [tile, element] = table_.find_location(id);
+    if (tile != nullptr && has_tile(*tile) && !scope.withheld.contains(id)) {
+      if (!tiles_[tile->base_layer_number].distant_elements.contains(element)) return true;
+      // The update had no row for it, so its element still has a distant state.
+      if (scope.get_range(tile->key).contains(tile->states[element].get_position())) return false;
     }
+    append_removal_section(id, scope.workspace.output);
     return true;
   });
 }

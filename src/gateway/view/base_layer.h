@@ -8,8 +8,9 @@
 
 namespace nimbara::gateway {
 
-// A viewer that is this far from its latest tile updates needs new ones. In view units.
-inline constexpr auto max_viewer_displacement = static_cast<float>(16 * view_units_per_meter);
+// A viewer that is this far from the client's viewpoint needs a new one. It is below the margin of
+// the exit radius, so no object in range leaves the view. In view units.
+inline constexpr auto max_viewer_displacement = static_cast<float>(8 * view_units_per_meter);
 // A tile stays in a view up to this far beyond the exit radius. In view units.
 inline constexpr auto tile_keep_margin = static_cast<float>(4 * view_units_per_meter);
 
@@ -17,8 +18,11 @@ inline constexpr auto tile_keep_margin = static_cast<float>(4 * view_units_per_m
 struct FrameScope {
   // Returns whether `tile` may have an object within its tier's exit radius plus `margin`.
   [[nodiscard]] bool is_in_range(const TileKey& tile, float margin = 0) const {
-    const ViewPolicy::Tier& tier = tile.is_coarse ? policy.far : policy.mid;
-    return tile.intersects_circle(instance, center, tier.exit_radius + margin);
+    return tile.intersects_circle(instance, center, get_range(tile).radius + margin);
+  }
+  // Apart from the own group, the client gets no state of `tile` outside the result.
+  [[nodiscard]] ViewRange get_range(const TileKey& tile) const {
+    return {viewpoint, policy.get_tier(tile.is_coarse).exit_radius};
   }
   // For an object that the client lacks. The session has checked the tick of its character.
   [[nodiscard]] bool can_enter_view(ObjectIndex index) const {
@@ -31,15 +35,19 @@ struct FrameScope {
   ObjectIndex character = 0;
   ObjectIndex viewer = 0;  // The character, or the one that it spectates.
   InstanceId instance{};
-  Vector3 center;                          // In view units.
+  Vector3 center;     // In view units.
+  Vector3 viewpoint;  // From which the client measures in this frame. In view units.
   std::span<const ObjectIndex> own_group;  // Includes `viewer`.
   WithheldObjects withheld;
   std::uint32_t period_count = 1;  // Since the view's previous near set.
 };
 
 struct ViewedTile {
+  [[nodiscard]] FilteredSnapshot get_filtered_base() const { return {*base, distant_elements}; }
+
   Tile* tile = nullptr;  // Null if the tile number is unused.
   SnapshotPointer base;
+  ElementSet distant_elements;  // The elements of `base` that the client lacks.
 };
 
 class BaseLayer {

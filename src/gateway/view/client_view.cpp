@@ -8,20 +8,36 @@ namespace {
 // A viewpoint makes the client measure its distance to every object. In view units.
 constexpr double max_viewpoint_error = 2 * view_units_per_meter;
 
+bool is_in_scope(const FrameScope& scope, ObjectIndex index) {
+  const Tile* tile = scope.workspace.world.get_tiles().get_location(index).tile;
+  return (tile != nullptr && scope.is_in_range(tile->key, tile_keep_margin)) ||
+         std::ranges::count(scope.own_group, index) > 0;
+}
+
+// One of the two copies is outdated, whether or not the frame withholds them.
+bool has_divided_link(const FrameScope& scope) {
+  return std::ranges::any_of(scope.workspace.divided_links, [&](const DividedLink& link) {
+    return is_in_scope(scope, link.member);
+  });
+}
+
 }  // namespace
 
 bool ClientView::has_withheld_group(ViewWorkspace& workspace, const Object& viewer) {
-  const FrameScope scope = make_scope(workspace, viewer);
+  return has_withheld_object(make_scope(workspace, viewer));
+}
+
+bool ClientView::has_withheld_object(const FrameScope& scope) {
   return std::ranges::any_of(scope.withheld.frozen_ids, [&](ObjectId id) {
-    const Tile* tile = workspace.world.get_tiles().find_location(id).tile;
+    const Tile* tile = scope.workspace.world.get_tiles().find_location(id).tile;
     return tile != nullptr && scope.is_in_range(tile->key);
   });
 }
 
 void ClientView::follow_viewer(const Object& viewer) {
-  if (origin_ && (origin_->instance != viewer.pose.instance ||
-                  get_distance(origin_->center, to_view_units(viewer.pose.position)) >
-                      max_viewer_displacement)) {
+  if (origin_ &&
+      (origin_->instance != viewer.pose.instance ||
+       get_distance(sent_center_, to_view_units(viewer.pose.position)) > max_viewer_displacement)) {
     origin_.reset();
   }
 }
@@ -38,9 +54,11 @@ void ClientView::write_frame(ViewWorkspace& workspace, FramePlan plan, const Obj
   workspace.output.truncate_bytes(0);
   // A former member may be out of range.
   if (own_group_layer_.write_section(scope, base_layer_)) needs_viewpoint_ = true;
+  plan.may_lack_objects |= has_withheld_object(scope) || has_divided_link(scope);
   add_urgent_updates(scope, plan);
   removed_ids_ = scope.withheld.removed_ids;
   if (plan.has_tile_updates) {
+    if (is_incomplete_ && (!plan.may_lack_objects || !origin_)) posture_layer_.reset_postures();
     if (is_viewpoint_due(scope, plan)) {
       // The client then shows bases that have come into range, so all must be present states.
       plan.mid_rows = plan.far_rows = RowSelection::all;
@@ -48,18 +66,21 @@ void ClientView::write_frame(ViewWorkspace& workspace, FramePlan plan, const Obj
     }
     base_layer_.write_updates(scope, plan);
     origin_ = {scope.instance, scope.center, policy_.definition_version};
+    is_incomplete_ = false;
   }
+  is_incomplete_ |= plan.may_lack_objects || !origin_;
+  frame.set_is_view_incomplete(is_incomplete_);
   // The mid tier contains the near set.
   if (plan.mid_rows != RowSelection::all) {
     NearWriter writer(scope, base_layer_);
     writer.write_removals();
     if (plan.has_near_set) writer.write_near_set(near_radius_);
+    writer.write_former_partners();
     writer.finish_section();
   }
   *frame.mutable_view() = workspace.output.get_bytes();
   if ((plan.has_near_set || plan.is_first_frame) && workspace.world.get_tiles().has_postures()) {
-    posture_layer_.write_postures(scope, get_near_radius(), sent_center_,
-                                  *frame.mutable_postures());
+    posture_layer_.write_postures(scope, get_near_radius(), *frame.mutable_postures());
   }
 }
 
@@ -72,14 +93,14 @@ FrameScope ClientView::make_scope(ViewWorkspace& workspace, const Object& viewer
                    .viewer = viewer_,
                    .instance = viewer.pose.instance,
                    .center = to_view_units(viewer.pose.position),
+                   .viewpoint = sent_center_,
                    .own_group = {&viewer_, 1}};
   const GroupTable::GroupNumber number = world.get_groups().find_group_number(viewer_);
   if (number != GroupTable::no_group)
     scope.own_group = world.get_groups().get_group(number).indexes;
   if (workspace.divided_links.empty()) return scope;
   const auto may_show_root = [&](ObjectIndex index) {
-    const Tile* tile = world.get_tiles().get_location(index).tile;
-    return (tile != nullptr && scope.is_in_range(tile->key, tile_keep_margin)) ||
+    return is_in_scope(scope, index) ||
            base_layer_.has_object(world.get_store().get_element(index).id);
   };
   scope.withheld = select_withheld_objects(world, workspace.divided_links, viewer_, may_show_root);
@@ -88,7 +109,10 @@ FrameScope ClientView::make_scope(ViewWorkspace& workspace, const Object& viewer
 
 void ClientView::add_urgent_updates(const FrameScope& scope, FramePlan& plan) const {
   plan.has_tile_updates |= scope.withheld.removed_ids != removed_ids_;
+  plan.has_tile_updates |= scope.workspace.world.get_former_links().has_expired_link_after(
+      base_layer_.get_update_round());
   if (plan.is_throttled && !plan.has_tile_updates) return;
+  plan.has_tile_updates |= is_incomplete_ && !plan.may_lack_objects;
   if (origin_ && origin_->definition_version == policy_.definition_version) return;
   plan.has_tile_updates = true;
   plan.mid_rows = plan.far_rows = RowSelection::all;
@@ -120,9 +144,9 @@ void ClientView::freeze_outdated_copies(FrameScope& scope) const {
   }
 }
 
-void ClientView::write_viewpoint(const FrameScope& scope, bool is_first_frame) {
+void ClientView::write_viewpoint(FrameScope& scope, bool is_first_frame) {
   Viewpoint viewpoint{scope.center, policy_.mid, policy_.far};
-  sent_center_ = scope.center;
+  sent_center_ = scope.viewpoint = scope.center;
   needs_viewpoint_ = is_first_frame;
   if (is_first_frame) {
     viewpoint.mid.entry_radius = viewpoint.mid.exit_radius;

@@ -26,7 +26,7 @@ class ClientView {
   // Call it in each round, with or without a frame: the subscription follows the viewer, so the
   // mirror may lose objects of this view even if the viewer returns before the next frame.
   void follow_viewer(const Object& viewer);
-  // Sets Frame.view and Frame.postures. A view may omit any number of rounds.
+  // Sets `view`, `postures` and `is_view_incomplete`. A view may omit any number of rounds.
   void write_frame(ViewWorkspace& workspace, FramePlan plan, const Object& character,
                    const Object& viewer, proto::Frame& frame);
 
@@ -39,22 +39,25 @@ class ClientView {
   };
 
   [[nodiscard]] FrameScope make_scope(ViewWorkspace& workspace, const Object& viewer);
+  [[nodiscard]] static bool has_withheld_object(const FrameScope& scope);
   // Adds the tile updates that can't wait for their slot.
   void add_urgent_updates(const FrameScope& scope, FramePlan& plan) const;
   [[nodiscard]] bool is_viewpoint_due(const FrameScope& scope, const FramePlan& plan) const;
   // The mirror keeps a root without a source until it is located. Its state may precede the frame.
   void freeze_outdated_copies(FrameScope& scope) const;
-  void write_viewpoint(const FrameScope& scope, bool is_first_frame);
+  void write_viewpoint(FrameScope& scope, bool is_first_frame);
 
   const ViewPolicy& policy_;
   const FeedPositions& positions_;
   OwnGroupLayer own_group_layer_;
   BaseLayer base_layer_;
   PostureLayer posture_layer_;
-  ObjectIndex viewer_ = 0;              // Storage for the own group of a viewer without links.
-  std::optional<UpdateOrigin> origin_;  // Absent once the viewer has been too far from it.
+  ObjectIndex viewer_ = 0;  // Storage for the own group of a viewer without links.
+  std::optional<UpdateOrigin>
+      origin_;  // Absent once the viewer has been too far from sent_center_.
   Vector3 sent_center_;
   bool needs_viewpoint_ = true;  // With the next tile updates.
+  bool is_incomplete_ = false;   // Until the tile updates of a round that lacks nothing.
   float near_radius_ = 0;
   std::uint32_t near_period_ = 0;      // The period of the latest near set.
   std::vector<ObjectId> removed_ids_;  // WithheldObjects::removed_ids of the previous frame.

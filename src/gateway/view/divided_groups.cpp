@@ -58,9 +58,10 @@ std::vector<DividedLink> collect_divided_links(const MirroredWorld& world) {
       const Object& member = store.get_element(index);
       for (const std::uint64_t link : member.data->links()) {
         const Object* other = store.find(ObjectId{link});
-        if (other != nullptr && is_link_divided(merged, member, *other)) {
-          links.push_back({index, store.get_index(*other)});
-        }
+        if (other == nullptr) continue;
+        const ObjectIndex other_index = store.get_index(*other);
+        if (merged.get_origin_key(other_index) != merged.get_origin_key(index))
+          links.push_back({index, other_index, !is_link_divided(merged, member, *other)});
       }
     }
   }
@@ -75,7 +76,8 @@ WithheldObjects select_withheld_objects(const MirroredWorld& world,
   const GroupTable& groups = world.get_groups();
   std::set<ObjectId> frozen_ids;
   std::set<ObjectId> removed_ids;
-  for (const auto [member, linked_root] : links) {
+  for (const auto [member, linked_root, is_former] : links) {
+    if (is_former) continue;
     const GroupTable::GroupNumber number = groups.find_group_number(member);
     const bool is_own_group = number == groups.find_group_number(viewer);
     if (!is_own_group && !may_show_root(linked_root)) continue;

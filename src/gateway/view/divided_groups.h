@@ -23,6 +23,8 @@ enum class MemberWait : std::uint8_t {
 struct DividedLink {
   ObjectIndex member = 0;
   ObjectIndex linked_root = 0;
+  // `linked_root` has left the group, and so has every common step. Both may be shown.
+  bool is_former = false;
 };
 
 [[nodiscard]] std::vector<DividedLink> collect_divided_links(const MirroredWorld& world);

@@ -1,5 +1,6 @@
 #include "gateway/view/feed_positions.h"
 
+#include "core/recovery_term.h"
 #include "protocol/codec/districts.h"
 
 namespace nimbara::gateway {
@@ -7,11 +8,15 @@ namespace nimbara::gateway {
 FeedPositions::FeedPositions(ShardLinks& links, const CityMirror& mirror,
                              const proto::ToGateway::Activate& activation, Instant now)
     : links_(links), mirror_(mirror), start_time_(now) {
-  minimum_indexes_[ShardId{}] = LogIndex{activation.minimum_index()};
+  client_positions_[ShardId{}].index = LogIndex{activation.minimum_index()};
   for (const proto::ShardPosition& position : activation.positions()) {
     if (position.shard() >= max_shard_count) continue;
-    LogIndex& index = minimum_indexes_[ShardId{position.shard()}];
+    LogIndex& index = client_positions_[ShardId{position.shard()}].index;
     index = std::max(index, LogIndex{position.index()});
+  }
+  for (const proto::ShardTerm& term : activation.shard_terms()) {
+    const auto position = client_positions_.find(ShardId{term.shard()});
+    if (position != client_positions_.end()) position->second.term = Term{term.term()};
   }
   // The feed omits records that don't concern this gateway, but an answer has the latest index.
   if (links.has_districts() || !is_reached(ShardId{})) {
@@ -20,7 +25,12 @@ FeedPositions::FeedPositions(ShardLinks& links, const CityMirror& mirror,
 }
 
 bool FeedPositions::is_reached(ShardId shard) const {
-  return links_.get_index(shard) == get_position(shard);
+  const auto position = client_positions_.find(shard);
+  // A replica that has missed a forced recovery may have other records at the same indexes.
+  return position == client_positions_.end() ||
+         (links_.get_index(shard) >= position->second.index &&
+          !has_recovery_between(to_number(links_.get_term(shard)),
+                                to_number(position->second.term)));
 }
 
 bool FeedPositions::can_start_view(std::span<const ShardId> shards, Instant now) {
@@ -31,19 +41,46 @@ bool FeedPositions::can_start_view(std::span<const ShardId> shards, Instant now)
          std::ranges::all_of(shards, is_current_or_stalled);
 }
 
-void FeedPositions::erase_reached_positions() {
-  std::erase_if(minimum_indexes_, [&](const auto& entry) { return is_reached(entry.first); });
+bool FeedPositions::is_any_feed_behind(std::span<const ShardId> shards) const {
+  return std::ranges::any_of(shards, [&](ShardId shard) {
+    return links_.find_feed(shard)->monitor.is_silent() || !is_current(shard);
+  });
 }
 
-void FeedPositions::write_positions(std::span<const ShardId> shards, proto::Frame& frame) const {
+bool FeedPositions::has_lost_position(std::span<const ShardId> shards) const {
+  return std::ranges::any_of(shards, [&](ShardId shard) {
+    const auto position = client_positions_.find(shard);
+    if (position == client_positions_.end()) return false;
+    const auto [index, term] = position->second;
+    return index > links_.find_feed(shard)->link.find_surviving_index(term).value_or(index);
+  });
+}
+
+void FeedPositions::erase_reached_positions() {
+  std::erase_if(client_positions_, [&](const auto& entry) { return is_reached(entry.first); });
+}
+
+void FeedPositions::write_positions(std::span<const ShardId> shards, proto::Frame& frame) {
   frame.set_index(to_number(get_position(ShardId{})));
+  write_term(ShardId{}, frame);
   for (const ShardId shard : shards) {
     if (links_.find_feed(shard)->monitor.is_silent()) frame.set_is_view_stalled(true);
     if (shard == ShardId{}) continue;
+    write_term(shard, frame);
     proto::ShardPosition& position = *frame.add_positions();
     position.set_shard(to_number(shard));
     position.set_index(to_number(get_position(shard)));
   }
+}
+
+// Until its position is reached, the frame repeats the client's index, which has the client's term.
+void FeedPositions::write_term(ShardId shard, proto::Frame& frame) {
+  const Term term = links_.get_term(shard);
+  if (term == Term{} || !is_reached(shard) || std::exchange(sent_terms_[shard], term) == term)
+    return;
+  proto::ShardTerm& message = *frame.add_shard_terms();
+  message.set_shard(to_number(shard));
+  message.set_term(to_number(term));
 }
 
 bool FeedPositions::is_current(ShardId shard) const {
@@ -62,9 +99,7 @@ bool FeedPositions::is_copy_recent(ObjectIndex index) const {
 }
 
 LogIndex FeedPositions::get_position(ShardId shard) const {
-  const auto minimum = minimum_indexes_.find(shard);
-  const LogIndex index = links_.get_index(shard);
-  return minimum == minimum_indexes_.end() ? index : std::max(index, minimum->second);
+  return is_reached(shard) ? links_.get_index(shard) : client_positions_.at(shard).index;
 }
 
 }  // namespace nimbara::gateway

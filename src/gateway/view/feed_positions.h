@@ -6,6 +6,7 @@
 // shown if the feed of its destination has got that far without the import.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <map>
 #include <span>
 
@@ -23,15 +24,26 @@ class FeedPositions {
   // Returns whether each of the linked `shards` is current or stalled, and no object is missing
   // between their feeds. The view's topics must be ready.
   [[nodiscard]] bool can_start_view(std::span<const ShardId> shards, Instant now);
+  // Returns whether the linked `shards` may have objects that the mirror lacks or must not show.
+  [[nodiscard]] bool is_any_feed_behind(std::span<const ShardId> shards) const;
+  // Returns whether a forced recovery of one of the linked `shards` has lost the client's position.
+  [[nodiscard]] bool has_lost_position(std::span<const ShardId> shards) const;
   // Call it for each frame.
   void erase_reached_positions();
   // Returns false while the copy may be outdated, so that it must not enter the view. The result is
   // equal for roots with equal origin keys.
   [[nodiscard]] bool is_copy_recent(ObjectIndex index) const;
-  // Sets `index`, `positions` and `is_view_stalled`, for a view that depends on `shards`.
-  void write_positions(std::span<const ShardId> shards, proto::Frame& frame) const;
+  // Sets `index`, `positions`, `shard_terms` and `is_view_stalled`, for a view that depends on
+  // `shards`. The frame must be sent.
+  void write_positions(std::span<const ShardId> shards, proto::Frame& frame);
 
  private:
+  struct ClientPosition {
+    LogIndex index{};
+    Term term{};  // 0 if the client has not told it.
+  };
+
+  void write_term(ShardId shard, proto::Frame& frame);
   [[nodiscard]] LogIndex get_position(ShardId shard) const;
   [[nodiscard]] bool is_current(ShardId shard) const;
 
@@ -39,8 +51,9 @@ class FeedPositions {
   const CityMirror& mirror_;
   Instant start_time_;
   SnapshotBarrier barrier_;
-  std::map<ShardId, LogIndex>
-      minimum_indexes_;  // An entry is erased some time after it is reached.
+  // An entry is erased some time after it is reached.
+  std::map<ShardId, ClientPosition> client_positions_;
+  boost::container::flat_map<ShardId, Term> sent_terms_;
 };
 
 }  // namespace nimbara::gateway

@@ -22,6 +22,8 @@ struct FramePlan {
   bool is_first_frame = false;
   // All tiles of a view are updated in one frame, so an object is never in two tiles or in none.
   bool has_tile_updates = false;
+  // The mirror may lack objects in range, or congestion has postponed their entry.
+  bool may_lack_objects = false;
   RowSelection mid_rows = RowSelection::essential;
   RowSelection far_rows = RowSelection::essential;
 };

@@ -10,13 +10,18 @@ namespace nimbara::gateway {
   tile_number_ = number;
   const ViewedTile& viewed = base_layer_.get_tile(number);
   rows_ = workspace_.encoder.open_near_rows(*viewed.tile, *viewed.base);
+  has_distant_elements_ = !viewed.distant_elements.is_empty();
 }
 
 [[gnu::always_inline]] inline void NearWriter::write_element(std::uint32_t element) {
-  const NearRow row = rows_.get_row(element);
-  if (row.type == NearRow::Type::record) [[unlikely]] {
-    const Tile& tile = *base_layer_.get_tile(tile_number_).tile;
-    return write_record(tile.get_members()[element].index, row.get_bytes());
+  const ViewedTile& viewed = base_layer_.get_tile(tile_number_);
+  const NearRow row = has_distant_elements_ && viewed.distant_elements.contains(element)
+                          ? workspace_.encoder.encode_record(*viewed.tile, element)
+                          : rows_.get_row(element);
+  if (row.type >= NearRow::Type::row_with_details) [[unlikely]] {
+    const TileMember& member = viewed.tile->get_members()[element];
+    add_former_partners(member.id);
+    if (row.type == NearRow::Type::record) return write_record(member.index, row.get_bytes());
   }
   if (row.type == NearRow::Type::unchanged) return;
   if (!section_start_) {
@@ -69,17 +74,34 @@ void NearWriter::write_removals() {
     __builtin_prefetch(&base_layer_.get_tile(number));
   }
   for (const std::uint32_t number : workspace_.tile_numbers) {
-    const auto& [tile, base] = base_layer_.get_tile(number);
-    __builtin_prefetch(base.get());
-    prefetch_range(tile->states);
+    const ViewedTile& viewed = base_layer_.get_tile(number);
+    __builtin_prefetch(viewed.base.get());
+    prefetch_range(viewed.tile->states);
   }
   for (const std::uint32_t number : workspace_.tile_numbers) {
-    const auto& [tile, base] = base_layer_.get_tile(number);
-    if (tile->removal_round <= base_layer_.get_update_round()) continue;
-    const ByteRange removals = workspace_.encoder.encode_removals(*tile, *base);
-    workspace_.output.append_range(workspace_.encoder.get_buffer(), removals);
+    const ViewedTile& viewed = base_layer_.get_tile(number);
+    if (viewed.tile->removal_round <= base_layer_.get_update_round()) continue;
+    workspace_.encoder.append_removals(*viewed.tile, viewed.get_filtered_base(), workspace_.output);
   }
   base_layer_.write_loose_removals(workspace_.output);
+}
+
+void NearWriter::write_former_partners() {
+  const MirroredWorld& world = workspace_.world;
+  if (!world.get_former_links().has_link_after(base_layer_.get_update_round())) return;
+  for (const ObjectIndex index : scope_.own_group)
+    add_former_partners(world.get_store().get_element(index).id);
+  while (!former_partners_.empty()) {
+    const ObjectId id = former_partners_.back();
+    former_partners_.pop_back();
+    const ObjectIndex index = world.get_store().find_index(id);
+    if (index == absent_object_index) {
+      write_removal(id);
+    } else if (std::ranges::count(scope_.own_group, index) == 0) {
+      const GroupTable::GroupNumber number = world.get_groups().find_group_number(index);
+      number == GroupTable::no_group ? write_member(index) : write_group(number);
+    }
+  }
 }
 
 void NearWriter::finish_section() {
@@ -100,8 +122,7 @@ void NearWriter::write_group(GroupTable::GroupNumber number) {
   for (const ObjectId id : group.ids) {
     const ObjectIndex index = workspace_.world.get_store().find_index(id);
     if (index == absent_object_index) {
-      finish_section();
-      append_removal_section(id, workspace_.output);
+      write_removal(id);
       continue;
     }
     // A copy from a late feed may link to a member of another group.
@@ -120,12 +141,26 @@ void NearWriter::write_member(ObjectIndex index) {
   const auto [tile, element] = workspace_.world.get_tiles().get_location(index);
   const std::optional<std::uint32_t> number =
       tile == nullptr ? std::nullopt : base_layer_.open_tile(scope_, *tile);
-  if (number) {
-    open_tile(*number);
-    write_element(element);
-  } else {
-    finish_section();
-    append_removal_section(object.id, workspace_.output);
+  if (!number || !scope_.get_range(tile->key).contains(tile->states[element].get_position()))
+    return write_removal(object.id);
+  open_tile(*number);
+  write_element(element);
+}
+
+void NearWriter::write_removal(ObjectId id) {
+  finish_section();
+  append_removal_section(id, workspace_.output);
+  add_former_partners(id);
+}
+
+// The latest tile updates had every earlier change of links.
+void NearWriter::add_former_partners(ObjectId id) {
+  const FormerLinkTable& table = workspace_.world.get_former_links();
+  const RoundNumber update_round = base_layer_.get_update_round();
+  if (!table.has_link_after(update_round)) return;
+  for (const auto& [object, link] : table.find_links(id)) {
+    if (link.round > update_round && former_partner_set_.insert(link.partner).second)
+      former_partners_.push_back(link.partner);
   }
 }
 

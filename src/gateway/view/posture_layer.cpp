@@ -2,11 +2,10 @@
 
 namespace nimbara::gateway {
 
-void PostureLayer::write_postures(const FrameScope& scope, float radius, Vector3 sent_center,
-                                  std::string& bytes) {
+void PostureLayer::write_postures(const FrameScope& scope, float radius, std::string& bytes) {
   PostureTable& table = scope.workspace.postures;
   const auto is_shown = [&](const PostureTable::Entry& entry) {
-    return get_distance(entry.position, sent_center) <= scope.policy.far.entry_radius &&
+    return get_distance(entry.position, scope.viewpoint) <= scope.policy.far.entry_radius &&
            scope.can_enter_view(entry.index) &&
            (scope.withheld.is_empty() ||
             !scope.withheld.contains(

@@ -8,9 +8,10 @@ namespace nimbara::gateway {
 class PostureLayer {
  public:
   // Appends those within `radius` that are new or have changed since the previous call.
-  // `sent_center` is the client's viewpoint. Both are in view units.
-  void write_postures(const FrameScope& scope, float radius, Vector3 sent_center,
-                      std::string& bytes);
+  // `radius` is in view units.
+  void write_postures(const FrameScope& scope, float radius, std::string& bytes);
+  // Makes the next call repeat every posture. A client ignores those of the objects that it lacks.
+  void reset_postures() { versions_.clear(); }
 
  private:
   std::vector<std::uint64_t> versions_;  // The versions of the previous call's entries; ascending.

@@ -220,8 +220,8 @@ void PrivateView::write_lent_character(const Object& character, proto::Frame& fr
   sent_action_sequence_ = character.data->input().last_action_sequence();
 }
 
-void PrivateView::write_inspection(const Object& character, bool is_throttled,
-                                   proto::Frame& frame) {
+void PrivateView::write_inspection(const Object& character, const ShardLinks& links,
+                                   bool is_throttled, proto::Frame& frame) {
   if (!inspection_ || !inspection_->is_resolved) return;
   if (!inspection_->is_accessible) {
     frame.mutable_inspection_change()->set_request(inspection_->request);
@@ -232,8 +232,8 @@ void PrivateView::write_inspection(const Object& character, bool is_throttled,
   const bool is_inventory_outdated =
       has_unsent_results(character) && !character.data->input().results().empty();
   if (inspection_->is_answered ? is_inventory_outdated : is_throttled) return;
-  std::optional<proto::ItemChanges> changes =
-      take_inspection_changes(!is_empty(frame.private_change().inventory()), is_throttled);
+  std::optional<proto::ItemChanges> changes = take_inspection_changes(
+      character, links, !is_empty(frame.private_change().inventory()), is_throttled);
   if (!changes) return;
   inspection_->is_answered = true;
   proto::Frame::InspectionChange& change = *frame.mutable_inspection_change();
@@ -242,25 +242,50 @@ void PrivateView::write_inspection(const Object& character, bool is_throttled,
   *change.mutable_contents() = std::move(*changes);
 }
 
-std::optional<proto::ItemChanges> PrivateView::take_inspection_changes(bool has_inventory_changed,
+std::optional<proto::ItemChanges> PrivateView::take_inspection_changes(const Object& character,
+                                                                       const ShardLinks& links,
+                                                                       bool has_inventory_changed,
                                                                        bool is_throttled) {
   const Object* holder = world_.get_store().find(inspection_->holder);
+  if (has_inventory_changed) inspection_->change_time = links.get_time();
   if (inspection_->awaits_level || !inspection_topic_.is_ready() || holder == nullptr ||
       !world_.has_private_state(*holder)) {
     // The inventory does not wait for the holder's shard, which may be down.
     if (!inspection_->is_answered || !has_inventory_changed) return std::nullopt;
     inspection_->is_outdated = true;
-    inspection_->contents.reset_revision();
     proto::ItemChanges changes;
     changes.set_is_incomplete(true);
     return changes;
   }
   std::optional<proto::ItemChanges> changes =
       inspection_->contents.take_changes(world_, *holder, is_throttled);
-  const bool was_outdated = std::exchange(inspection_->is_outdated, false);
-  if (changes && is_empty(*changes) && inspection_->is_answered && !was_outdated)
+  const bool has_changed = changes && (!is_empty(*changes) || !inspection_->is_answered);
+  std::optional<Instant>& change_time = inspection_->change_time;
+  if (has_changed) change_time = links.get_time();
+  if (change_time && are_copies_consistent(character, *holder, links, *change_time))
+    change_time.reset();
+  const bool is_outdated = change_time.has_value();
+  if (std::exchange(inspection_->is_outdated, is_outdated) == is_outdated && !has_changed)
     return std::nullopt;
+  if (!changes) changes.emplace();
+  changes->set_is_incomplete(is_outdated || inspection_->contents.has_unsent_items());
   return changes;
+}
+
+// An exchange needs both in one shard, or one of them lent. So if their sources differ, the feed
+// that lacks it has yet to report a departure or a loan.
+bool PrivateView::are_copies_consistent(const Object& character, const Object& holder,
+                                        const ShardLinks& links, Instant time) const {
+  const MergedStore& merged = world_.get_mirror().get_merged_store();
+  const std::array sources{merged.get_source(world_.get_store().get_index(character)),
+                           merged.get_source(world_.get_store().get_index(holder))};
+  if (!sources[0] || !sources[1] || character.is_lent() || holder.is_lent() ||
+      !world_.has_private_state(character)) {
+    return false;
+  }
+  return sources[0] == sources[1] || std::ranges::all_of(sources, [&](const auto& source) {
+           return links.find_feed(*source)->monitor.get_confirmed_time() > time;
+         });
 }
 
 }  // namespace nimbara::gateway

@@ -25,8 +25,7 @@ class SentContents {
   [[nodiscard]] std::optional<proto::ItemChanges> take_changes(const MirroredWorld& world,
                                                                const Object& holder,
                                                                bool is_throttled);
-  // Makes the next take_changes return a value.
-  void reset_revision() { holder_revision_ = 0; }
+  [[nodiscard]] bool has_unsent_items() const { return !unsent_items_.empty(); }
 
  private:
   using ItemData = std::shared_ptr<const proto::ObjectData>;
@@ -73,7 +72,8 @@ class PrivateView {
   // For the first frame of a login: the state from before the loan, with an incomplete inventory.
   void write_lent_character(const Object& character, proto::Frame& frame);
   // Call it after write_character.
-  void write_inspection(const Object& character, bool is_throttled, proto::Frame& frame);
+  void write_inspection(const Object& character, const ShardLinks& links, bool is_throttled,
+                        proto::Frame& frame);
 
  private:
   struct Inspection {
@@ -83,13 +83,20 @@ class PrivateView {
     bool is_resolved = false;
     bool awaits_level = false;
     bool is_answered = false;
-    bool is_outdated = false;  // The client has a newer inventory, and was told to expect changes.
+    // The contents and the inventory may be of different times, and the client was told so.
+    bool is_outdated = false;
+    // The time of the latest change of either, until the other is known to be as recent.
+    std::optional<Instant> change_time;
     SnapshotBarrier barrier;
     SentContents contents{/*is_controlled=*/false};
   };
 
   [[nodiscard]] std::optional<proto::ItemChanges> take_inspection_changes(
-      bool has_inventory_changed, bool is_throttled);
+      const Object& character, const ShardLinks& links, bool has_inventory_changed,
+      bool is_throttled);
+  // Returns whether the copies of both have every exchange between them that either had at `time`.
+  [[nodiscard]] bool are_copies_consistent(const Object& character, const Object& holder,
+                                           const ShardLinks& links, Instant time) const;
 
   MirroredWorld& world_;
   std::optional<Tick> sent_tick_;

@@ -69,6 +69,7 @@ bool RoundScheduler::is_round_due_before(ShardId shard, const proto::BatchHeader
 
 void RoundScheduler::record_update(ShardId shard, const proto::FeedUpdate& update, Instant now) {
   ShardProgress& progress = shards_[shard];
+  if (update.is_reset()) ++gap_count_;
   if (update.has_map()) install_map(update.map(), progress);
   if (early_.count > 0 && update.batch().partition() != 0) {
     const auto partition = progress.partitions.find(PartitionId{update.batch().partition()});
@@ -116,6 +117,7 @@ Round RoundScheduler::start_round(Instant now) {
   has_dilated_partition_ = false;
   for (auto& [shard, progress] : shards_) {
     progress.has_unsent_step = false;
+    progress.first_ignored_slot.reset();
     for (auto& [id, partition] : progress.partitions) {
       partition.unsent_slot.reset();
       partition.is_awaited = false;
@@ -150,10 +152,14 @@ Round RoundScheduler::start_early_round(Instant now) {
   return round;
 }
 
-std::uint32_t RoundScheduler::get_clock_rate_permille(ShardId shard, Vector3 position) const {
+std::uint32_t RoundScheduler::get_clock_rate_permille(ShardId shard, Vector3 position,
+                                                      PartitionId last_partition) const {
   const auto progress = has_dilated_partition_ ? shards_.find(shard) : shards_.end();
   if (progress == shards_.end()) return full_rate_permille;
-  const proto::PartitionMap::Partition* partition = find_partition(progress->second.map, position);
+  const proto::PartitionMap::Partition* partition =
+      find_partition(progress->second.map, last_partition);
+  if (partition == nullptr || !from_proto(partition->area()).contains(position, handoff_margin))
+    partition = find_partition(progress->second.map, position);
   if (partition == nullptr) return full_rate_permille;
   return progress->second.partitions.at(PartitionId{partition->id()}).clock_rate_permille;
 }
@@ -182,6 +188,11 @@ void RoundScheduler::record_step(const proto::BatchHeader& header, Instant now,
           .late_steps = (partition->second.late_steps << 1).set(0, is_step_late(slot, now))};
     }
     if (starts_round) partition->second.unsent_slot = slot;
+  }
+  if (!starts_round && !is_postponed) {
+    if (!progress.first_ignored_slot) progress.first_ignored_slot = slot;
+    if (to_number(slot) >= to_number(*progress.first_ignored_slot) + max_expected_lag_slot_count)
+      ++gap_count_;
   }
   if (!starts_round) return;
   progress.highest_slot = std::max(progress.highest_slot, slot);

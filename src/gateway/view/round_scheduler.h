@@ -43,8 +43,14 @@ class RoundScheduler {
   // Returns whether the next round waits only for more steps of its slot.
   [[nodiscard]] bool has_unsent_steps() const { return !unsent_slots_.empty(); }
   [[nodiscard]] Slot get_slot() const { return highest_slot_; }
-  // Returns the clock rate of the partition at `position`.
-  [[nodiscard]] std::uint32_t get_clock_rate_permille(ShardId shard, Vector3 position) const;
+  // Increases when a feed has advanced by steps that no round has among its due slots, as by a
+  // snapshot. Objects may then have long been in the range of a view that lacks them.
+  [[nodiscard]] std::uint64_t get_gap_count() const { return gap_count_; }
+  // Returns the clock rate of the partition that has a root at `position`. That is
+  // `last_partition`, which has saved its latest change, unless the root is beyond its handoff
+  // margin.
+  [[nodiscard]] std::uint32_t get_clock_rate_permille(ShardId shard, Vector3 position,
+                                                      PartitionId last_partition) const;
 
  private:
   static constexpr std::uint32_t full_rate_permille = 1'000;
@@ -59,6 +65,8 @@ class RoundScheduler {
     proto::PartitionMap map;
     std::map<PartitionId, PartitionProgress> partitions;
     Slot highest_slot{};
+    // The slot of its first step since the latest round, if that has started none.
+    std::optional<Slot> first_ignored_slot;
     bool has_unsent_step = false;
     bool is_lagging = false;
   };
@@ -99,6 +107,7 @@ class RoundScheduler {
   Duration late_round_duration_{};
   bool is_late_round_ = false;  // Describes the latest round.
   EarlyRounds early_;
+  std::uint64_t gap_count_ = 0;
   bool is_saturated_ = false;
   bool has_dilated_partition_ = false;  // At the latest round.
 };

@@ -30,6 +30,12 @@ void visit_cells(InstanceId instance, Vector3 center, double radius, int shift, 
   }
 }
 
+bool is_cell_within(const Topic& cell, Vector3 center, double radius) {
+  const Rectangle area = get_cell_area(cell);
+  return get_distance(center, {std::clamp(center.x, area.min_x, area.max_x),
+                               std::clamp(center.y, area.min_y, area.max_y), center.z}) <= radius;
+}
+
 template <typename Value>
 void sort_and_deduplicate(std::vector<Value>& values) {
   std::ranges::sort(values);
@@ -78,6 +84,7 @@ void ViewSubscription::follow_character(const Object& character, ShardId shard,
     center_ = character.pose;
     replace_cells(character.pose);
     are_shards_outdated = true;
+    are_cells_answered_ = false;
   }
   if (are_shards_outdated) collect_shards();
   if (!group.empty() || !group_topics_.get_topics().empty()) follow_group(group);
@@ -87,6 +94,21 @@ bool ViewSubscription::may_show_area(ShardId shard, const Rectangle& area) const
   const double radius = std::ldexp(policy_.far.exit_radius, view_unit_shift) + add_margin;
   return !center_ || (area.contains(center_->position, static_cast<std::int64_t>(radius)) &&
                       std::ranges::binary_search(shards_, shard));
+}
+
+std::vector<ShardId> ViewSubscription::list_awaited_shards(const Pose& viewer) {
+  std::vector<ShardId> shards;
+  if (std::exchange(are_cells_answered_, true)) return shards;
+  for (const Topic& cell : cells_.get_topics()) {
+    const ViewPolicy::Tier& tier = cell.layer == proto::LAYER_FINE ? policy_.mid : policy_.far;
+    for (const ShardId shard : mirror_.get_cell_shards(cell)) {
+      if (links_.find_feed(shard)->subscription.is_topic_ready(cell)) continue;
+      are_cells_answered_ = false;
+      if (is_cell_within(cell, viewer.position, std::ldexp(tier.entry_radius, view_unit_shift)))
+        shards.push_back(shard);
+    }
+  }
+  return shards;
 }
 
 void ViewSubscription::collect_shards() {

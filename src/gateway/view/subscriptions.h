@@ -48,6 +48,8 @@ class ViewSubscription {
   [[nodiscard]] bool is_ready() const {
     return !is_refused_ && cells_.is_ready() && group_topics_.is_ready();
   }
+  // Returns the shards that have yet to answer a cell within the entry radius of `viewer`.
+  [[nodiscard]] std::vector<ShardId> list_awaited_shards(const Pose& viewer);
   // Returns the ascending shards that may have objects of the view, the character's included.
   [[nodiscard]] std::span<const ShardId> get_shards() const { return shards_; }
   // Returns whether the view may have objects that `shard` has in `area`.
@@ -65,6 +67,7 @@ class ViewSubscription {
   const ViewPolicy& policy_;
   std::size_t topic_limit_;
   bool is_refused_ = false;
+  bool are_cells_answered_ = false;       // By every shard, also a stalled one.
   std::uint64_t definition_version_ = 0;  // For which cells_ was chosen.
   std::optional<Pose> center_;
   ShardId character_shard_{};

@@ -12,11 +12,12 @@ void TileEncoder::begin_round(Slot slot, bool has_few_views) {
   slot_ = slot;
   buffer_.truncate_bytes(0);
   entries_.clear();
+  shared_updates_.clear();
   near_rows_.clear();
   entry_samples_.clear();
 }
 
-TileUpdate TileEncoder::encode_update(Tile& tile, const TileSnapshot& base, RowSelection rows) {
+TileUpdate TileEncoder::plan_update(Tile& tile, const TileSnapshot& base, RowSelection rows) {
   if (rows == RowSelection::essential && base.member_list == tile.member_list &&
       std::ranges::none_of(tile.states, &ElementState::has_links)) {
     return {&base};
@@ -25,8 +26,26 @@ TileUpdate TileEncoder::encode_update(Tile& tile, const TileSnapshot& base, RowS
   if (present == &base) return {present};
   if (!is_shared(tile, base)) return make_update(tile, base, rows);
   TileUpdate& update = open_entry(tile, base).updates[static_cast<std::size_t>(rows)];
-  if (!update.target) update = make_update(tile, base, rows);
+  if (!update.target) {
+    update = make_update(tile, base, rows);
+    update.shared_number = shared_updates_.size();
+    shared_updates_.emplace_back();
+  }
   return update;
+}
+
+void TileEncoder::append_update(const TileKey& key, FilteredSnapshot base, const TileUpdate& update,
+                                const ElementSet& distant_elements, ByteBuffer& output) {
+  const FilteredSnapshot target{*update.target, distant_elements};
+  if (!update.shared_number || !base.distant_elements.is_empty() || !distant_elements.is_empty())
+    return append_tile_update(key, base, target, output);
+  std::optional<ByteRange>& bytes = shared_updates_[*update.shared_number];
+  if (!bytes) {
+    const std::size_t start = buffer_.get_size();
+    append_tile_update(key, base, target, buffer_);
+    bytes = buffer_.get_range_from(start);
+  }
+  output.append_range(buffer_, *bytes);
 }
 
 TileEncoder::NearRows TileEncoder::open_near_rows(Tile& tile, const TileSnapshot& base) {
@@ -51,20 +70,27 @@ TileEncoder::NearRows TileEncoder::open_near_rows(Tile& tile, const TileSnapshot
   return rows;
 }
 
-ByteRange TileEncoder::encode_removals(Tile& tile, const TileSnapshot& base) {
-  if (base.member_list == tile.member_list || base.states.empty()) return {};
-  std::optional<ByteRange>& removals = open_entry(tile, base).removals;
-  if (removals) return *removals;
-  const std::size_t start = buffer_.get_size();
-  for (std::size_t element = 0; element < base.states.size(); ++element) {
-    if (element < tile.states.size() && base.has_version_of(tile.states[element], element))
-      continue;
-    const ObjectId id = base.get_members()[element].id;
-    if (id != ObjectId{} && world_.get_tiles().find_location(id).tile == nullptr) {
-      append_removal_section(id, buffer_);
-    }
+void TileEncoder::append_removals(Tile& tile, FilteredSnapshot base, ByteBuffer& output) {
+  if (base.snapshot.member_list == tile.member_list || base.snapshot.states.empty()) return;
+  if (!base.distant_elements.is_empty()) return encode_removals(tile, base, output);
+  std::optional<ByteRange>& removals = open_entry(tile, base.snapshot).removals;
+  if (!removals) {
+    const std::size_t start = buffer_.get_size();
+    encode_removals(tile, base, buffer_);
+    removals = buffer_.get_range_from(start);
   }
-  return removals.emplace(buffer_.get_range_from(start));
+  output.append_range(buffer_, *removals);
+}
+
+void TileEncoder::encode_removals(const Tile& tile, FilteredSnapshot base,
+                                  ByteBuffer& output) const {
+  for (std::size_t element = 0; element < base.snapshot.states.size(); ++element) {
+    if (!base.has_element(element) || (element < tile.states.size() &&
+                                       base.snapshot.has_version_of(tile.states[element], element)))
+      continue;
+    const ObjectId id = base.snapshot.get_members()[element].id;
+    if (world_.get_tiles().find_location(id).tile == nullptr) append_removal_section(id, output);
+  }
 }
 
 bool TileEncoder::is_shared(const Tile& tile, const TileSnapshot& base) const {
@@ -89,9 +115,6 @@ TileEncoder::CacheEntry& TileEncoder::open_entry(Tile& tile, const TileSnapshot&
 
 TileUpdate TileEncoder::make_update(const Tile& tile, const TileSnapshot& base, RowSelection rows) {
   TileUpdate update{rows == RowSelection::all ? tile.snapshot : select_rows(tile, base, rows)};
-  const std::size_t start = buffer_.get_size();
-  append_tile_update(tile.key, base, *update.target, buffer_);
-  update.bytes = buffer_.get_range_from(start);
   sample_entries(tile, base, update);
   return update;
 }
@@ -152,11 +175,19 @@ NearRow TileEncoder::encode_near_row(const Tile& tile, const TileSnapshot& base,
              base.has_member(member, element)) {
     buffer_.append_varint(element);
     append_element_row(base, element, member, state, buffer_);
+    return {start, buffer_.get_size() - start, NearRow::Type::row_with_details};
   } else {
-    append_record(make_record_header(member, tile.key), state, *member.details, buffer_);
-    return {start, buffer_.get_size() - start, NearRow::Type::record};
+    return encode_record(tile, element);
   }
   return {start, buffer_.get_size() - start, NearRow::Type::row};
+}
+
+NearRow TileEncoder::encode_record(const Tile& tile, std::uint32_t element) {
+  const std::size_t start = buffer_.get_size();
+  const TileMember& member = tile.get_members()[element];
+  append_record(make_record_header(member, tile.key), tile.states[element], *member.details,
+                buffer_);
+  return {start, buffer_.get_size() - start, NearRow::Type::record};
 }
 
 }  // namespace nimbara::gateway

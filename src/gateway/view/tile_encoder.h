@@ -13,8 +13,8 @@
 namespace nimbara::gateway {
 
 struct TileUpdate {
-  SnapshotPointer target;  // The client's next base.
-  ByteRange bytes;         // The contents of the section; empty if none is needed.
+  SnapshotPointer target;                      // The client's next base.
+  std::optional<std::uint32_t> shared_number;  // Present if other views may get the same update.
   // For TileEncoder::get_entry_samples.
   std::uint32_t first_sample = 0;
   std::uint32_t sample_count = 0;
@@ -24,7 +24,8 @@ struct NearRow {
   enum class Type : std::uint8_t {
     unencoded,
     unchanged,
-    row,     // The bytes are an element number and a row.
+    row,  // The bytes are an element number and a row.
+    row_with_details,
     record,  // The base lacks the member, and the bytes are a record.
   };
 
@@ -66,10 +67,14 @@ class TileEncoder {
   [[nodiscard]] const SnapshotPointer& get_empty_snapshot() const { return empty_snapshot_; }
 
   // In these, `base` is the empty snapshot or an earlier target of `tile`.
-  [[nodiscard]] TileUpdate encode_update(Tile& tile, const TileSnapshot& base, RowSelection rows);
+  [[nodiscard]] TileUpdate plan_update(Tile& tile, const TileSnapshot& base, RowSelection rows);
+  // Appends the contents of the section from `base` to the target of `update`, if one is needed.
+  void append_update(const TileKey& key, FilteredSnapshot base, const TileUpdate& update,
+                     const ElementSet& distant_elements, ByteBuffer& output);
   [[nodiscard]] NearRows open_near_rows(Tile& tile, const TileSnapshot& base);
-  // Returns a removal section for each member of `base` that is no longer visible.
-  [[nodiscard]] ByteRange encode_removals(Tile& tile, const TileSnapshot& base);
+  // Appends a removal section for each member of `base` that is no longer visible.
+  void append_removals(Tile& tile, FilteredSnapshot base, ByteBuffer& output);
+  [[nodiscard]] NearRow encode_record(const Tile& tile, std::uint32_t element);
 
   // Returns one of the objects that enter the tile for each origin key among them.
   [[nodiscard]] std::span<const ObjectIndex> get_entry_samples(const TileUpdate& update) const {
@@ -94,6 +99,7 @@ class TileEncoder {
   // Returns the tile's present snapshot, with the states of `base` for the unselected members.
   [[nodiscard]] SnapshotPointer select_rows(const Tile& tile, const TileSnapshot& base,
                                             RowSelection rows) const;
+  void encode_removals(const Tile& tile, FilteredSnapshot base, ByteBuffer& output) const;
   void sample_entries(const Tile& tile, const TileSnapshot& base, TileUpdate& update);
   [[nodiscard]] NearRow encode_near_row(const Tile& tile, const TileSnapshot& base,
                                         std::uint32_t element);
@@ -103,7 +109,8 @@ class TileEncoder {
   Slot slot_{};
   bool has_few_views_ = false;
   ByteBuffer buffer_;
-  std::vector<CacheEntry> entries_;  // By TileSnapshot::cache_index.
+  std::vector<CacheEntry> entries_;                       // By TileSnapshot::cache_index.
+  std::vector<std::optional<ByteRange>> shared_updates_;  // By TileUpdate::shared_number.
   std::vector<NearRow> near_rows_;
   std::vector<ObjectIndex> entry_samples_;
 };

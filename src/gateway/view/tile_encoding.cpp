@@ -7,48 +7,58 @@ namespace {
 
 using ElementList = boost::container::small_vector<std::uint32_t, block_element_count>;
 
-// Returns the elements whose change a packed row can't describe, in ascending order.
-ElementList collect_edited_elements(const TileSnapshot& base, const TileSnapshot& target) {
+// Returns the elements below `count` whose change a packed row can't describe, in ascending order.
+ElementList collect_edited_elements(FilteredSnapshot base, FilteredSnapshot target,
+                                    std::size_t count) {
   ElementList elements;
-  if (base.member_list == target.member_list) return elements;
-  for (std::uint32_t element = 0; element < target.states.size(); ++element) {
-    if (!base.has_version_of(target.states[element], element)) elements.push_back(element);
+  if (base.snapshot.member_list == target.snapshot.member_list &&
+      base.distant_elements == target.distant_elements) {
+    return elements;
+  }
+  const auto get_version = [](FilteredSnapshot side, std::uint32_t element) {
+    return side.has_element(element) ? side.snapshot.states[element].get_version() : 0;
+  };
+  for (std::uint32_t element = 0; element < count; ++element) {
+    if (get_version(base, element) != get_version(target, element)) elements.push_back(element);
   }
   return elements;
 }
 
-void append_edit(const TileKey& key, const TileSnapshot& base, const TileSnapshot& target,
+void append_edit(const TileKey& key, FilteredSnapshot base, FilteredSnapshot target,
                  std::uint32_t element, ByteBuffer& output) {
-  const TileMember& member = target.get_members()[element];
-  if (member.id == ObjectId{}) {
+  const TileMember& member = target.snapshot.get_members()[element];
+  const ElementState& state = target.snapshot.states[element];
+  if (!target.has_element(element)) {
     append_element_edit(ElementEdit::removal, element, output);
-  } else if (base.has_member(member, element)) {
+  } else if (base.has_element(element) && base.snapshot.has_member(member, element)) {
     append_element_edit(ElementEdit::row, element, output);
-    append_element_row(base, element, member, target.states[element], output);
+    append_element_row(base.snapshot, element, member, state, output);
   } else {
     append_element_edit(ElementEdit::record, element, output);
-    append_record(make_record_header(member, key), target.states[element], *member.details, output);
+    append_record(make_record_header(member, key), state, *member.details, output);
   }
 }
 
-// Omits the blocks after the last one that has a row.
-void append_row_blocks(const TileSnapshot& base, const TileSnapshot& target,
+// For the elements below `element_count`. Omits the blocks after the last one that has a row.
+void append_row_blocks(FilteredSnapshot base, FilteredSnapshot target, std::size_t element_count,
                        const ElementList& edited_elements, ByteBuffer& output) {
-  const std::size_t element_count = std::min(base.states.size(), target.states.size());
   auto edited = edited_elements.begin();
   std::size_t used_size = output.get_size();
   std::array<RowFields, block_element_count> changes;  // NOLINT: each is written before it is read.
   for (std::size_t first = 0; first < element_count; first += block_element_count) {
     const std::size_t end = std::min(element_count, first + block_element_count);
     ElementMask candidates = ~ElementMask{0} >> (first + block_element_count - end);
+    candidates &= ~target.distant_elements.get_block(first);
+    // An element that has become unused while it was distant has no edit.
+    candidates &= ~base.distant_elements.get_block(first);
     for (; edited != edited_elements.end() && *edited < end; ++edited) {
       candidates &= ~(ElementMask{1} << (*edited - first));
     }
     ElementMask elements = 0;
     std::size_t row_count = 0;
     visit_elements(candidates, [&](std::uint32_t offset) {
-      const RowFields change =
-          subtract_fields(target.states[first + offset], base.states[first + offset]);
+      const RowFields change = subtract_fields(target.snapshot.states[first + offset],
+                                               base.snapshot.states[first + offset]);
       // Without a branch, which would be mispredicted in a crowd that partly stands still.
       const ElementMask has_row = is_zero(change) ? 0 : 1;
       changes[row_count] = change;
@@ -89,21 +99,22 @@ void append_element_row(const TileSnapshot& base, std::uint32_t element, const T
       output);
 }
 
-void append_tile_update(const TileKey& key, const TileSnapshot& base, const TileSnapshot& target,
+void append_tile_update(const TileKey& key, FilteredSnapshot base, FilteredSnapshot target,
                         ByteBuffer& output) {
-  if (&base == &target) return;
+  if (&base.snapshot == &target.snapshot && base.distant_elements == target.distant_elements)
+    return;
   const std::size_t start = output.get_size();
-  const ElementList edited_elements = collect_edited_elements(base, target);
-  output.append_varint(target.states.size());
+  const std::size_t base_count = base.count_elements();
+  const std::size_t target_count = target.count_elements();
+  const ElementList edited_elements = collect_edited_elements(base, target, target_count);
+  output.append_varint(target_count);
   output.append_varint(edited_elements.size());
   const std::size_t header_end = output.get_size();
   for (const std::uint32_t element : edited_elements) {
     append_edit(key, base, target, element, output);
   }
-  append_row_blocks(base, target, edited_elements, output);
-  if (output.get_size() == header_end && base.states.size() == target.states.size()) {
-    output.truncate_bytes(start);
-  }
+  append_row_blocks(base, target, std::min(base_count, target_count), edited_elements, output);
+  if (output.get_size() == header_end && base_count == target_count) output.truncate_bytes(start);
 }
 
 }  // namespace nimbara::gateway

@@ -16,6 +16,8 @@ struct ViewPolicy {
   ViewPolicy() = default;
   explicit ViewPolicy(const proto::WorldDefinition& definition);
 
+  [[nodiscard]] const Tier& get_tier(bool is_coarse) const { return is_coarse ? far : mid; }
+
   std::uint64_t definition_version = 0;  // Counted by the gateway; a client's definition has none.
   Rectangle bounds;                      // The bounds of the world, in quanta.
   Duration slot_duration = 50ms;

@@ -13,6 +13,10 @@ inline constexpr Rectangle whole_area{
     std::numeric_limits<std::int32_t>::min(), std::numeric_limits<std::int32_t>::min(),
     std::numeric_limits<std::int32_t>::max(), std::numeric_limits<std::int32_t>::max()};
 
+// A root stays in its partition up to this far outside the area, so that one which moves along a
+// border causes no handoffs.
+inline constexpr std::int64_t handoff_margin = 16 * quanta_per_meter;
+
 // For an area that tiles whole_area with others, so that every position is in exactly one.
 [[nodiscard]] bool is_in_tile(const proto::Rectangle& area, Vector3 position);
 

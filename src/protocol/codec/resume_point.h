@@ -26,6 +26,7 @@ class ResumePoint {
     for (const auto& [stream, position] : event_positions_) {
       *activate.add_event_positions() = position;
     }
+    for (const auto& [shard, term] : terms_) *activate.add_shard_terms() = term;
   }
 
   [[nodiscard]] std::uint64_t get_index(std::uint32_t shard) const {
@@ -44,11 +45,13 @@ class ResumePoint {
     for (const proto::ShardPosition& position : message.event_positions()) {
       event_positions_[position.shard()] = position;
     }
+    for (const proto::ShardTerm& term : message.shard_terms()) terms_[term.shard()] = term;
   }
 
   std::uint64_t index_ = 0;
   std::map<std::uint32_t, proto::ShardPosition> positions_;        // By shard.
   std::map<std::uint32_t, proto::ShardPosition> event_positions_;  // By stream.
+  std::map<std::uint32_t, proto::ShardTerm> terms_;                // By shard.
 };
 
 }  // namespace nimbara

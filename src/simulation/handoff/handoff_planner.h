@@ -6,6 +6,7 @@
 
 #include "objects/group_extent.h"
 #include "protocol/codec/districts.h"
+#include "protocol/codec/partition_map.h"
 #include "simulation/input/input_processor.h"
 
 namespace nimbara::simulation {
@@ -61,10 +62,8 @@ class HandoffPlanner {
 
   [[nodiscard]] bool is_in_area(const Object& root) const {
     if (!own_area_.contains(root.pose.position) && is_obstacle(root)) return false;
-    // The margin is hysteresis for an object that moves along a border.
-    constexpr std::int64_t margin = 16 * quanta_per_meter;
-    return is_in_map_ && (district_area_.contains(root.pose.position, margin) ||
-                          (!root.has_pose && area_.contains(root.pose.position, margin)));
+    return is_in_map_ && (district_area_.contains(root.pose.position, handoff_margin) ||
+                          (!root.has_pose && area_.contains(root.pose.position, handoff_margin)));
   }
   [[nodiscard]] std::vector<PlannedHandoff> plan_departures(std::size_t max_cost);
   // Returns nothing if the group's anchor is in the area, and destination 0 if the map is empty.

@@ -329,6 +329,31 @@ TEST_F(DistrictTest, LinkToADistantRootArrivesWithThatRoot) {
   EXPECT_NE(client.find_object(vehicle), nullptr);
 }
 
+// The own group is shown at any distance, so its members count like the roots in range.
+TEST_F(DistrictTest, LateCopyWaitsForADistantMemberOfTheOwnGroup) {
+  add_gateway();
+  const ObjectId cart = get_log().add_object(proto::KIND_PROP, make_pose(-5, 0, 0, 0.1));
+  const ObjectId crate = get_log().add_object(proto::KIND_PROP, make_pose(-5, 990, 0, 0.1));
+  get_log().link_objects(cart, crate);
+  Player& player = log_in_at("a", make_pose(5, 0), 1);
+  log_host_.network_delay = {800ms, 800ms};
+  cluster_.run_for(3s);
+  for (const ObjectId id : {cart, crate})
+    get_log().edit_object(id, [](Object&, proto::ObjectData& data) { data.clear_links(); });
+  cluster_.run_for(fake_slot_duration);
+  place_object(crate, 1);
+  get_shard(1).link_objects(crate, player.get_client().get_character());
+  ASSERT_TRUE(
+      cluster_.run_until([&] { return player.get_client().find_object(crate) != nullptr; }, 300ms));
+  const ViewObject shown_cart = *player.get_client().find_object(cart);
+  ASSERT_THAT(shown_cart.details->links, testing::ElementsAre(crate));
+  cluster_.run_for(300ms);
+  EXPECT_EQ(player.get_client().find_object(cart)->tick, shown_cart.tick);
+  EXPECT_TRUE(player.is_view_incomplete);
+  cluster_.run_for(1s);
+  EXPECT_THAT(player.get_client().find_object(cart)->details->links, IsEmpty());
+}
+
 TEST_F(DistrictTest, InspectionWaitsForTheCellsOfATeleport) {
   const SimulatedHost& gateway = add_gateway();
   const ObjectId stash = get_log().add_object(proto::KIND_CONTAINER, make_pose(-1'000, 0));

@@ -20,6 +20,8 @@ void Player::handle_frame(const ViewFrame& frame) {
     }
     history.push_back(update);
   }
+  is_view_incomplete = frame.is_view_incomplete;
+  if (on_frame) on_frame();
 }
 
 void Player::post_command(const std::function<void(Client&)>& command) const {

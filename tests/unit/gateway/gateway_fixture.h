@@ -35,6 +35,8 @@ struct Player final : ClientObserver {
   std::map<ObjectId, std::vector<ObjectUpdate>> updates;
   std::map<ObjectId, int> removal_counts;
   LogIndex last_index{};
+  bool is_view_incomplete = false;  // As of the latest frame.
+  std::function<void()> on_frame;   // Runs after each frame.
   Instant last_frame_time;
   Duration longest_frame_gap{};
 };

@@ -134,6 +134,41 @@ TEST_F(LayeredViewTest, LastObjectOfADispersedCrowdStaysInView) {
   EXPECT_GE(player.updates[ids.back()].size(), 20U);
 }
 
+// The parameter is the phase of the viewer's tile updates.
+class UncouplingTest : public LayeredViewTest, public testing::WithParamInterface<int> {
+ protected:
+  // Uncouples `chain`, which is coupled in order, and moves its members but the first by 50 m.
+  void expect_whole_groups(Player& viewer, const std::vector<ObjectId>& chain) {
+    for (std::size_t index = 1; index < chain.size(); ++index)
+      get_log().link_objects(chain[index - 1], chain[index]);
+    cluster_.run_for(1s + GetParam() * fake_slot_duration);
+    const auto has_links = [&](ObjectId id) {
+      return !viewer.get_client().find_object(id)->details->links.empty();
+    };
+    ASSERT_TRUE(std::ranges::all_of(chain, has_links));
+    viewer.on_frame = [&] {
+      for (const ObjectId id : chain) EXPECT_EQ(has_links(id), has_links(chain.front()));
+    };
+    for (const ObjectId id : chain) clear_links(id);
+    for (const ObjectId id : std::span(chain).subspan(1)) set_pose(id, make_pose(55, 0));
+    cluster_.run_for(1s);
+    viewer.on_frame = {};
+    EXPECT_FALSE(has_links(chain.front()));
+  }
+
+  ObjectId add_prop() { return get_log().add_object(proto::KIND_PROP, make_pose(5, 0)); }
+};
+INSTANTIATE_TEST_SUITE_P(Phases, UncouplingTest, testing::Range(0, 4));
+
+TEST_P(UncouplingTest, NearObjectComesWithItsFormerGroup) {
+  expect_whole_groups(log_in("ada"), {add_prop(), add_prop(), add_prop()});
+}
+
+TEST_P(UncouplingTest, OwnCharacterComesWithItsFormerGroup) {
+  Player& viewer = log_in("ada");
+  expect_whole_groups(viewer, {viewer.get_client().get_character(), add_prop(), add_prop()});
+}
+
 // Objects and viewers turn, teleport, couple and change, around a corner of four tiles.
 class RandomViewTest : public LayeredViewTest, public testing::WithParamInterface<int> {
  protected:
@@ -195,6 +230,7 @@ class RandomViewTest : public LayeredViewTest, public testing::WithParamInterfac
       for (const ObjectId link : object.details->links) {
         const ViewObject* other = client.find_object(link);
         if (other == nullptr) continue;
+        ASSERT_THAT(other->details->links, testing::Contains(object.id));
         ASSERT_GE(other->tick, std::prev(versions_.at(link).upper_bound(object.tick))->first);
       }
     }

@@ -57,6 +57,19 @@ TEST_F(PostureTest, ApproachingViewerGetsThePostureOfACharacterAtRest) {
   }
 }
 
+// The first frame has the postures within 30 m, and the near set of the next one reaches 31.5 m.
+TEST_F(PostureTest, PostureIsSentInAnOtherwiseEmptyFrame) {
+  const Player& actor = log_in("ada");
+  send_posture(actor, crouch_);
+  cluster_.run_for(1s);
+  for (int index = 0; index < 4; ++index) {
+    const Player& viewer = log_in(std::to_string(index), make_pose(31, index));
+    cluster_.run_for(1s);
+    teleport_player(viewer, 28);
+    EXPECT_EQ(get_shown_posture(viewer, actor), crouch_) << index;
+  }
+}
+
 TEST_F(PostureTest, UnchangedPostureCausesNoFrame) {
   const Player& actor = log_in("ada");
   send_posture(actor, crouch_);

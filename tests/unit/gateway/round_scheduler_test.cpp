@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/codec/conversions.h"
+#include "protocol/codec/partition_map.h"
+
 namespace nimbara::gateway {
 namespace {
 
@@ -39,6 +42,26 @@ TEST_F(RoundSchedulerTest, StartsRoundWhenAllPartitionsHaveStepped) {
   EXPECT_EQ(scheduler_.get_deadline(), start + 8ms);
   scheduler_.record_update(shard, make_step(2, 101), start + 1ms);
   EXPECT_EQ(scheduler_.get_deadline(), start + 1ms);
+}
+
+TEST_F(RoundSchedulerTest, ClockRateIsThatOfTheLastPartitionWithinItsHandoffMargin) {
+  proto::FeedUpdate update = make_step(1, 101, 100);
+  for (const std::uint32_t id : {1, 2}) {
+    Rectangle area = whole_area;
+    (id == 1 ? area.max_x : area.min_x) = 0;
+    proto::PartitionMap::Partition& partition = *update.mutable_map()->add_partitions();
+    partition.set_id(id);
+    *partition.mutable_area() = to_proto(area);
+  }
+  scheduler_.record_update(shard, update, start);
+  std::ignore = scheduler_.start_round(start + 8ms);
+  const auto get_rate = [&](double x_m, std::uint32_t last_partition) {
+    return scheduler_.get_clock_rate_permille(shard, {to_quanta(x_m)}, PartitionId{last_partition});
+  };
+  EXPECT_EQ(get_rate(10, 1), 100U);
+  EXPECT_EQ(get_rate(-10, 2), 1'000U);
+  EXPECT_EQ(get_rate(17, 1), 1'000U);
+  EXPECT_EQ(get_rate(-10, 0), 100U);
 }
 
 TEST_F(RoundSchedulerTest, RepeatsSlotForLatePartition) {

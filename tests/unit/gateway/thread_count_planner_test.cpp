@@ -31,5 +31,13 @@ TEST(ThreadCountPlannerTest, MassLoginStartsAThreadEarlierThanOtherSessions) {
   EXPECT_EQ(plan_thread_count(4, {.login_count = 100}), 1U);
 }
 
+TEST(ThreadCountPlannerTest, FurtherSessionsStartNoThreadWhileRoundsWaitForACpu) {
+  ThreadCountPlanner planner(/*max_thread_count=*/6, /*sessions_per_thread=*/80);
+  planner.record_load(300, {.round_duration = 40ms, .round_cpu_share = 0.3}, Instant{1h});
+  EXPECT_EQ(planner.get_thread_count(), 1U);
+  planner.record_load(300, {.round_duration = 12ms}, Instant{1h + 250ms});
+  EXPECT_EQ(planner.get_thread_count(), 4U);
+}
+
 }  // namespace
 }  // namespace nimbara::gateway

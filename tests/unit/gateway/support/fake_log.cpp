@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/recovery_term.h"
 #include "game/transaction/objects.h"
 #include "protocol/codec/accounts.h"
 #include "protocol/codec/conversions.h"
@@ -185,6 +186,14 @@ void FakeLog::start_term() {
   }
 }
 
+void FakeLog::start_recovered_term(LogIndex surviving_index) {
+  term_ += forced_recovery_term_increment;
+  proto::LogLineage::Recovery& recovery = *recoveries_.Add();
+  recovery.mutable_previous_record()->set_index(to_number(surviving_index));
+  recovery.set_term(term_ + 1);
+  start_term();
+}
+
 void FakeLog::handle_message(ConnectionId connection, std::string_view bytes) {
   proto::ToReplica message;
   message.ParseFromString(std::string(bytes));
@@ -245,6 +254,7 @@ void FakeLog::send_status(ConnectionId connection) {
   proto::FromReplica message;
   message.mutable_leader_status()->set_term(term_);
   message.mutable_leader_status()->set_is_leader(true);
+  *message.mutable_leader_status()->mutable_recoveries() = recoveries_;
   environment_.send(connection, message.SerializeAsString());
 }
 

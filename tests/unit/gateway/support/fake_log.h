@@ -56,8 +56,12 @@ class FakeLog final : public Process {
   void send_directory(const proto::GatewayDirectory& directory);
   // Reports a new term, as a new leader would; subscriptions end.
   void start_term();
+  // Like start_term, after a forced recovery that has kept the records up to `surviving_index`.
+  // The objects and the index stay as they are.
+  void start_recovered_term(LogIndex surviving_index);
 
   [[nodiscard]] const std::map<ObjectId, Object>& get_objects() const { return objects_; }
+  [[nodiscard]] LogIndex get_index() const { return LogIndex{slot_ + extra_index_}; }
   [[nodiscard]] std::size_t get_connection_count() const { return subscribers_.size(); }
   [[nodiscard]] std::size_t count_cell_topics() const;
   [[nodiscard]] const Object& get_object(ObjectId id) const { return objects_.at(id); }
@@ -107,6 +111,7 @@ class FakeLog final : public Process {
   HashMap<ObjectId, MovementRow> rows_;  // The rows of the current step.
   std::uint64_t last_id_ = 0;
   std::uint64_t term_ = 1;
+  google::protobuf::RepeatedPtrField<proto::LogLineage::Recovery> recoveries_;
   std::uint64_t slot_ = 1'000;     // Also the tick.
   std::uint64_t extra_index_ = 0;  // The log index is slot_ plus the number of seals and imports.
   Instant step_time_;

@@ -1,5 +1,5 @@
-// A tile has no vertical limit, so a client receives the public state of an object that is 900 m above it. The protocol
-// page promises at most 105 m beyond the radius of 100 m. --control puts the object 900 m to the east instead.
+// A tile has no vertical limit, so a client receives the public state of an object that is 900 m above it.
+// --control puts the object 900 m to the east instead.
 import WebSocket from "ws";
 import { Cluster, IS_CONTROL, expectEqual, sleep } from "../../harness/index.js";
 
