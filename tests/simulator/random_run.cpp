@@ -111,7 +111,8 @@ void run_with_users(UserCity& city, RacingUsers& users, Duration duration) {
 
 std::size_t get_seed_shard_count(std::uint64_t seed) { return std::size_t{1} << (seed % 3); }
 
-RandomRunResult simulate_random_run(std::uint64_t seed, bool has_users) {
+RandomRunResult simulate_random_run(std::uint64_t seed, bool has_users,
+                                    const std::function<void(SimulatedCity&)>& configure_city) {
   const CrowdedWorld world(seed, get_seed_shard_count(seed));
   UserCity city(seed, has_users ? add_users(world, seed) : world.get_record(),
                 draw_city_options(seed));
@@ -119,6 +120,7 @@ RandomRunResult simulate_random_run(std::uint64_t seed, bool has_users) {
   if (has_users) users.emplace(city);
   RandomWorkload workload(city, world);
   FaultInjector faults(city);
+  if (configure_city) configure_city(city);
   Scheduler& scheduler = city.cluster.get_scheduler();
 
   const auto run_for = [&](Duration duration) {

@@ -10,6 +10,11 @@ namespace {
 constexpr Duration max_view_age = 1s;
 // A frame with an older index of a shard shows that shard, or the link to it, as faulted.
 constexpr Duration max_current_index_age = 250ms;
+// The contract allows 250 ms, but commits may delay the steps unevenly.
+constexpr Duration max_entry_delay = 500ms;
+// Before the last frame, when every fault has ended, and while the indexes of all shards are
+// recent.
+constexpr Duration max_incomplete_duration = 2s;
 
 }  // namespace
 
@@ -40,7 +45,8 @@ void ViewAudit::record_entry(ShardId shard, const Authority& authority, const Ap
 }
 
 void ViewAudit::record_frame(const ViewFrame& frame, const Client& client, Instant now) {
-  Frame& copy = frames_[client.get_character()].emplace_back(Frame{now, frame.is_reset});
+  Frame& copy = frames_[client.get_character()].emplace_back(
+      Frame{now, frame.is_reset, frame.is_view_incomplete, check_groups(frame, client)});
   copy.indexes[ShardId{}] = frame.index;
   for (const ShardPosition& position : frame.positions)
     copy.indexes[position.shard] = position.index;
@@ -61,19 +67,28 @@ std::vector<std::string> ViewAudit::list_violations() const {
   for (const auto& [character, frames] : frames_) {
     CurrentTimes times;
     const Frame* previous = &frames.front();
+    std::set<std::size_t> failed_checks;
+    Instant complete_time = previous->time;
     for (const Frame& frame : frames) {
       update_current_times(*previous, frame, character, times);
-      std::string text = frame.ticks.contains(character)
-                             ? check_removals(*previous, frame, character, times)
-                             : "lacks its character";
-      if (text.empty()) text = check_completeness(frame, character, times);
+      if (!frame.is_incomplete || frame.is_reset || times.size() < frame.indexes.size())
+        complete_time = frame.time;
+      std::vector<std::string> texts{"lacks its character"};
+      if (frame.ticks.contains(character)) {
+        texts = {check_removals(*previous, frame, character, times),
+                 check_completeness(frame, character, times), check_presence(frame, character),
+                 frame.group_violation};
+      }
+      if (&frame == &frames.back() && frame.time > complete_time + max_incomplete_duration)
+        texts.emplace_back("is still incomplete although its shards are current");
       previous = &frame;
-      if (text.empty()) continue;
-      violations.push_back(
-          fmt::format("P23: a {} of client {} {}, {:.3f} s after the first entry",
-                      frame.is_reset ? "first frame" : "frame", to_number(character), text,
-                      to_seconds(frame.time - logs_.front().get_save_time(LogIndex{1}))));
-      break;
+      for (std::size_t check = 0; check < texts.size(); ++check) {
+        if (texts[check].empty() || !failed_checks.insert(check).second) continue;
+        violations.push_back(fmt::format(
+            "P23: a {} of client {} {}, {:.3f} s after the first entry",
+            frame.is_reset ? "first frame" : "frame", to_number(character), texts[check],
+            to_seconds(frame.time - logs_.front().get_save_time(LogIndex{1}))));
+      }
     }
   }
   return violations;
@@ -134,6 +149,23 @@ bool ViewAudit::shows_shard(const Frame& frame, ObjectId character, ShardId shar
   });
 }
 
+// An outage of the log counts as one step, because no frame can follow the steps before it sooner.
+ViewAudit::CurrentTimes ViewAudit::find_entry_times(const Frame& frame) const {
+  constexpr Duration step_duration = 50ms;
+  CurrentTimes times;
+  for (const auto& [shard, last_index] : frame.indexes) {
+    const LogObserver& log = logs_[to_number(shard)];
+    Instant time = log.get_save_time(last_index);
+    Duration delay = frame.is_reset ? Duration{} : max_entry_delay;
+    for (std::uint64_t index = to_number(last_index); index > 1 && delay > Duration{};) {
+      const Instant earlier_time = log.get_save_time(LogIndex{--index});
+      delay -= std::min(step_duration, std::exchange(time, earlier_time) - earlier_time);
+    }
+    times[shard] = time - 1ns;  // The versions of one commit have equal times.
+  }
+  return times;
+}
+
 void ViewAudit::update_current_times(const Frame& previous, const Frame& frame, ObjectId character,
                                      CurrentTimes& times) const {
   const auto is_recent = [&](const Frame& candidate, ShardId shard) {
@@ -146,17 +178,17 @@ void ViewAudit::update_current_times(const Frame& previous, const Frame& frame, 
   });
   for (const auto& [shard, index] : frame.indexes) {
     if (!is_recent(frame, shard)) continue;
-    // A first frame repeats the client's index of a shard that its gateway does not reach. It has
-    // all objects of a shard or none.
-    const bool is_complete = frame.is_reset && shows_shard(frame, character, shard);
+    // A first frame repeats the client's index of a shard that its gateway does not reach.
+    const bool is_complete =
+        frame.is_reset && !frame.is_incomplete && shows_shard(frame, character, shard);
     times.try_emplace(shard, is_complete ? Instant::min() : frame.time);
   }
 }
 
 std::string ViewAudit::check_removals(const Frame& previous, const Frame& frame, ObjectId character,
                                       const CurrentTimes& times) const {
-  // With several shards, a first frame lacks the objects of those that its gateway does not reach.
-  if (frame.is_reset && logs_.size() > 1) return "";
+  // A first frame lacks the objects of a shard that its gateway does not reach, and must say so.
+  if (frame.is_reset && frame.is_incomplete && logs_.size() > 1) return "";
   const auto list_versions_since_shown = [&](ObjectId id) {
     const Tick tick = previous.ticks.at(id);
     auto versions =
@@ -173,9 +205,65 @@ std::string ViewAudit::check_removals(const Frame& previous, const Frame& frame,
     // While the character's shard is silent, a member's copy from another shard leaves the view.
     const bool is_member = std::ranges::count(previous.own_group, id) > 0 ||
                            std::ranges::count(frame.own_group, id) > 0;
-    if (is_member && !are_shards_current(viewpoints, frame, times)) continue;
+    if (is_member && frame.is_incomplete && !are_shards_current(viewpoints, frame, times)) continue;
     if (is_required(list_versions_since_shown(id), viewpoints))
       return fmt::format("removes object {} while it is in range", to_number(id));
+  }
+  return "";
+}
+
+std::string ViewAudit::check_presence(const Frame& frame, ObjectId character) const {
+  if (frame.is_incomplete) return "";
+  const CurrentTimes entry_times = find_entry_times(frame);
+  const auto find_earliest_time = [&](std::span<const Version> versions, Instant time) {
+    for (const Version& version : versions) {
+      for (const ShardId shard : {version.shard, version.source_shard.value_or(version.shard)}) {
+        if (entry_times.contains(shard)) time = std::min(time, entry_times.at(shard));
+      }
+    }
+    return time;
+  };
+  const Instant character_time = get_version_time(character, frame.ticks.at(character));
+  const Instant own_time =
+      find_earliest_time(list_versions(character, character_time, frame.time), frame.time);
+  for (const auto& entry : versions_) {
+    const ObjectId id = entry.first;
+    if (frame.ticks.contains(id)) continue;
+    // An earlier start may add a shard with an older index.
+    for (Instant time = own_time;;) {
+      const auto versions = list_versions(id, time, frame.time);
+      const auto viewpoints = list_versions(character, time, frame.time);
+      if (!is_required(versions, viewpoints)) break;
+      const Instant start_time = find_earliest_time(versions, find_earliest_time(viewpoints, time));
+      if (std::exchange(time, start_time) == start_time)
+        return fmt::format("lacks object {} without is_view_incomplete", to_number(id));
+    }
+  }
+  return "";
+}
+
+// An incomplete frame may keep a member's outdated state, but adds no state that contradicts it.
+std::string ViewAudit::check_groups(const ViewFrame& frame, const Client& client) const {
+  for (const ViewObject& object : client.get_view()) {
+    if (object.details->links.empty() ||
+        (frame.is_view_incomplete &&
+         std::ranges::count(frame.updates, object.id, &ObjectUpdate::id) == 0))
+      continue;
+    for (const ObjectId link : object.details->links) {
+      const ViewObject* other = client.find_object(link);
+      if (other == nullptr) continue;
+      const std::vector<Version>& versions = versions_.at(link);
+      const auto later = std::ranges::upper_bound(
+          versions, object.tick, {}, [](const Version& version) { return version.object.tick; });
+      const bool is_older =
+          later != versions.begin() && other->tick < std::prev(later)->object.tick;
+      const bool has_link = std::ranges::count(other->details->links, object.id) > 0;
+      if (is_older || (!has_link && !frame.is_view_incomplete)) {
+        return fmt::format("shows object {} at tick {} with a link to object {} at tick {}",
+                           to_number(object.id), to_number(object.tick), to_number(link),
+                           to_number(other->tick));
+      }
+    }
   }
   return "";
 }

@@ -23,7 +23,7 @@ class ViewAudit {
   void record_entry(ShardId shard, const Authority& authority, const ApplyResult& result,
                     Instant now);
   void record_frame(const ViewFrame& frame, const Client& client, Instant now);
-  // Returns the first violation of each player.
+  // Returns each player's first violation of each check.
   [[nodiscard]] std::vector<std::string> list_violations() const;
 
   proto::ViewContract contract;
@@ -41,6 +41,8 @@ class ViewAudit {
   struct Frame {
     Instant time;
     bool is_reset = false;
+    bool is_incomplete = false;
+    std::string group_violation;
     std::map<ShardId, LogIndex> indexes;
     std::map<ObjectId, Tick> ticks;  // The view after the frame.
     std::vector<ObjectId> own_group;
@@ -60,11 +62,16 @@ class ViewAudit {
   [[nodiscard]] static bool are_shards_current(std::span<const Version> versions,
                                                const Frame& frame, const CurrentTimes& times);
   [[nodiscard]] bool shows_shard(const Frame& frame, ObjectId character, ShardId shard) const;
+  // Returns by shard the time before which an object must have come into range to be in `frame`.
+  [[nodiscard]] CurrentTimes find_entry_times(const Frame& frame) const;
   void update_current_times(const Frame& previous, const Frame& frame, ObjectId character,
                             CurrentTimes& times) const;
   // These return an empty string if the frame is correct.
   [[nodiscard]] std::string check_removals(const Frame& previous, const Frame& frame,
                                            ObjectId character, const CurrentTimes& times) const;
+  // A frame without is_view_incomplete has every object that is in range at its indexes.
+  [[nodiscard]] std::string check_presence(const Frame& frame, ObjectId character) const;
+  [[nodiscard]] std::string check_groups(const ViewFrame& frame, const Client& client) const;
   [[nodiscard]] std::string check_completeness(const Frame& frame, ObjectId character,
                                                const CurrentTimes& times) const;
 
