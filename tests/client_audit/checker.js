@@ -10,11 +10,10 @@ import { summarizeRecord } from "./summary.js";
 import { checkViews } from "./view_checks.js";
 
 const MAX_WAIT_MS = 5000;
-const ACTION_TIMEOUT_MS = 20_000;
 const EVENT_RETENTION_MS = 20_000;
 const SAMPLED_SESSION_COUNT = 8; // The corrupted records have only their frames, and those in the first city's arena.
 // A machine that is short of CPU time can fail these without a wrong answer.
-const TIMING_CHECKS = new Set(["input_wait", "stale_object", "deleted_object", "absent_object", "incomplete_welcome"]);
+const TIMING_CHECKS = new Set(["input_wait", "stale_object", "deleted_object", "absent_object"]);
 
 function checkSessions({ actions, sessions, faults }, report) {
   const outages = faults.filter(({ isOutage }) => isOutage);
@@ -22,8 +21,7 @@ function checkSessions({ actions, sessions, faults }, report) {
   for (const { player, cityIndex, sequence, name, values, code, sendTime, resultTime } of actions) {
     const description = `${player} #${sequence} ${name} has the result ${code} after ${Math.round(resultTime - sendTime)} ms`;
     const mayBeDeleted = name === "update_row" && deletions.get(values.token)?.sendTime < resultTime;
-    const isTimeout = code === "unavailable" && resultTime - sendTime >= ACTION_TIMEOUT_MS; // input_wait reports it.
-    if (code !== "ok" && code !== "rate_limited" && !isTimeout && !(code === "unknown_target" && mayBeDeleted)) report("result", sendTime, description);
+    if (code !== "ok" && code !== "rate_limited" && !(code === "unknown_target" && mayBeDeleted)) report("result", sendTime, description);
     // The limit holds for an unimpaired client and a single failure, so the stalls of its own link and the outages don't count.
     const { stalls } = sessions.find((session) => session.player === player && session.cityIndex === cityIndex);
     const stallMs = Math.max(0, ...[...stalls, ...outages].map(({ startTime, endTime }) => Math.min(endTime, resultTime) - Math.max(startTime, sendTime)));

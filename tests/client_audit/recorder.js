@@ -94,9 +94,7 @@ export class Recorder {
       await cluster.saveFiles(this.#makeFiles(1));
       this.#printProgress(faultName);
       record.faults.push(await injectFault(cluster, faultName, this.random));
-      const backlog = record.actions.filter(({ resultTime }) => !resultTime);
       await sleep(FAULT_INTERVAL_MS);
-      await waitUntil("the fault's backlog has its results", () => backlog.every(({ resultTime }) => resultTime), DRAIN_TIMEOUT_MS);
     }
     await sleep(settings.faultFreeDurationMs);
     isStopping = true;

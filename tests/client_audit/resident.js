@@ -54,7 +54,7 @@ export class Resident {
         ({ id: String(id), tick, x, y, z, links: links.map(String), revision: fields.revision, health, lastActionSequence }));
       const { instance, x, y, z } = client.location;
       session.frames.push({ ...frame, time: performance.now(), gateway, tick: client.self.tick, instance, x, y, z, states,
-        slot: rawFrame && Number(rawFrame.slot), isNotice: rawFrame?.isNotice });
+        slot: rawFrame && Number(rawFrame.slot), isNotice: rawFrame?.isNotice, isIncomplete: client.isViewIncomplete });
       frame = { removedIds: [] };
     });
     await client.ready;
@@ -70,11 +70,11 @@ export class Resident {
     return this.#recordAction(name, values, this.client.actions.call(name, values));
   }
 
-  // Returns the detail of the first success. A starved city may refuse an action, which then changes nothing.
+  // Returns the detail of the first success. An overloaded node may refuse an action, which then changes nothing.
   async repeatAction(name, values) {
     for (;;) {
       const { code, detail } = await this.callAction(name, values);
-      if (code !== "unavailable" && code !== "rate_limited") return detail;
+      if (code !== "rate_limited") return detail;
     }
   }
 

@@ -82,14 +82,13 @@ class SessionChecker {
     if (!own || Math.max(Math.abs(own.x - frame.x), Math.abs(own.y - frame.y)) > MAX_AXIS_ERROR_M) this.reportState("position_error", frame, own);
   }
 
-  // docs/internals/gateways.md lets a first frame lack the objects of a silent shard.
+  // docs/internals/gateways.md lets a first frame lack the objects of a silent shard, if it says so.
   checkRemoval(frame, state) {
     const { time } = frame;
     if (!state || time < this.startTime || this.hasDeparted(state.id, time) || this.hasDeparted(this.session.character, time)) return;
-    const mayLackShard = frame.hasWelcome && this.shardCount > 1;
-    if (mayLackShard && overlapsInterval(this.faults, time - FAILOVER_MS, time)) return;
+    if (frame.hasWelcome && frame.isIncomplete && this.shardCount > 1 && overlapsInterval(this.faults, time - FAILOVER_MS, time)) return;
     const laterStates = this.sortedTimelines.get(state.id).filter((other) => other.tick >= state.tick && other.time < time + 300);
-    if (laterStates.every((other) => getDistance(other, frame) < CLOSE_DISTANCE_M)) this.reportState(mayLackShard ? "incomplete_welcome" : "flicker", frame, state);
+    if (laterStates.every((other) => getDistance(other, frame) < CLOSE_DISTANCE_M)) this.reportState(frame.hasWelcome ? "incomplete_welcome" : "flicker", frame, state);
   }
 
   checkFreshness(frame) {
