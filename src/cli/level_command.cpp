@@ -70,9 +70,8 @@ CLI::Option* add_position_option(CLI::App& parser, const std::string& name,
 }
 
 void run_level(const LevelArguments& arguments) {
-  const auto [level, geometry, warnings] =
+  const auto [level, geometry] =
       level::import_level_file(arguments.file, level::find_root_directory(arguments.file));
-  for (const std::string& warning : warnings) std::cerr << "warning: " << warning << '\n';
   if (!arguments.output_file.empty()) {
     net::write_new_file(arguments.output_file, level.get_bytes(), 0644);
   }

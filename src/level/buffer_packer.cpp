@@ -31,15 +31,13 @@ std::size_t BufferPacker::add_buffer_view(const JsonElement& source_index) {
   return entry->second;
 }
 
-std::optional<std::size_t> BufferPacker::add_image(const JsonElement& source_index) {
+std::size_t BufferPacker::add_image(const JsonElement& source_index) {
   const auto [entry, is_new] = image_indices_.try_emplace(source_index.get_integer());
   if (!is_new) return entry->second;
   const JsonElement image = document_.get_item("images", source_index);
   std::size_t view_index = 0;
   if (const auto uri = image.find_member("uri")) {
-    const std::optional<std::string_view> bytes = load_uri(*uri);
-    if (!bytes) return std::nullopt;
-    view_index = append_view(*bytes, {});
+    view_index = append_view(load_uri(*uri), {});
   } else {
     view_index = add_buffer_view(image.get_member("bufferView"));
   }
@@ -57,19 +55,14 @@ nlohmann::json BufferPacker::take_properties() {
   return properties;
 }
 
-std::vector<std::string> BufferPacker::list_missing_files() const {
-  std::vector<std::string> paths;
-  for (const auto& [path, bytes] : files_) {
-    if (!bytes) paths.push_back(path);
-  }
-  return paths;
-}
-
-std::optional<std::string_view> BufferPacker::load_uri(const JsonElement& uri) {
+std::string_view BufferPacker::load_uri(const JsonElement& uri) {
   if (auto bytes = decode_data_uri(uri)) return decoded_uris_.emplace_back(std::move(*bytes));
   const auto [entry, is_new] = files_.try_emplace(decode_relative_uri(uri));
+  if (!is_new) return entry->second;
   try {
-    if (is_new) entry->second = read_resource_(entry->first);
+    std::optional<std::string> bytes = read_resource_(entry->first);
+    if (!bytes) throw std::runtime_error("the file does not exist");
+    entry->second = std::move(*bytes);
   } catch (const std::runtime_error& error) {
     uri.throw_error(fmt::format("{}: {}", quote_text(entry->first), error.what()));
   }
@@ -80,18 +73,14 @@ std::string_view BufferPacker::load_buffer(const JsonElement& source_index) {
   const auto [entry, is_new] = buffers_.try_emplace(source_index.get_integer());
   if (!is_new) return entry->second;
   const JsonElement buffer = document_.get_item("buffers", source_index);
-  std::optional<std::string_view> bytes = glb_binary_;
-  if (entry->first != 0 || glb_binary_.empty() || buffer.find_member("uri")) {
-    const JsonElement uri = buffer.get_member("uri");
-    bytes = load_uri(uri);
-    if (!bytes) uri.throw_error(quote_text(decode_relative_uri(uri)) + ": the file does not exist");
-  }
+  const bool is_embedded = entry->first == 0 && !glb_binary_.empty() && !buffer.find_member("uri");
+  const std::string_view bytes = is_embedded ? glb_binary_ : load_uri(buffer.get_member("uri"));
   const std::size_t byte_count = buffer.get_member("byteLength").get_integer();
-  if (byte_count > bytes->size()) {
+  if (byte_count > bytes.size()) {
     buffer.throw_error(
-        fmt::format("byteLength is {}, but the data has {} bytes", byte_count, bytes->size()));
+        fmt::format("byteLength is {}, but the data has {} bytes", byte_count, bytes.size()));
   }
-  entry->second = bytes->substr(0, byte_count);
+  entry->second = bytes.substr(0, byte_count);
   return entry->second;
 }
 

@@ -19,17 +19,16 @@ class BufferPacker {
         glb_binary_(glb_binary),
         read_resource_(std::move(read_resource)) {}
 
-  // Both return the packed index for `source_index`. An image whose file is missing has none.
+  // Both return the packed index for `source_index`.
   [[nodiscard]] std::size_t add_buffer_view(const JsonElement& source_index);
-  [[nodiscard]] std::optional<std::size_t> add_image(const JsonElement& source_index);
+  [[nodiscard]] std::size_t add_image(const JsonElement& source_index);
 
   // Returns the properties "buffers", "bufferViews" and "images" of the packed document.
   [[nodiscard]] nlohmann::json take_properties();
   [[nodiscard]] const std::vector<std::string_view>& get_binary_parts() const { return parts_; }
-  [[nodiscard]] std::vector<std::string> list_missing_files() const;
 
  private:
-  [[nodiscard]] std::optional<std::string_view> load_uri(const JsonElement& uri);
+  [[nodiscard]] std::string_view load_uri(const JsonElement& uri);
   [[nodiscard]] std::string_view load_buffer(const JsonElement& source_index);
   [[nodiscard]] std::size_t append_view(std::string_view bytes, nlohmann::json view);
 
@@ -37,11 +36,11 @@ class BufferPacker {
   std::string_view glb_binary_;
   ResourceReader read_resource_;
   std::deque<std::string> decoded_uris_;
-  std::map<std::string, std::optional<std::string>> files_;
+  std::map<std::string, std::string> files_;
   // The keys of these three are indices in the source document.
   std::map<std::size_t, std::string_view> buffers_;
   std::map<std::size_t, std::size_t> view_indices_;
-  std::map<std::size_t, std::optional<std::size_t>> image_indices_;
+  std::map<std::size_t, std::size_t> image_indices_;
 
   nlohmann::json::array_t views_;
   nlohmann::json::array_t images_;

@@ -11,11 +11,17 @@ constexpr double max_horizontal_error = 0.02 * quanta_per_meter;
 constexpr double max_vertical_error = 0.15 * quanta_per_meter;
 constexpr int max_bisection_depth = 2;
 
-// The ray is shorter than the agent, so it can't reach another floor.
-Vector3 project_to_ground(const CollisionMesh& mesh, Vector3 point, std::size_t& test_count) {
+// The rays are shorter than the agent, so they can't reach another floor. On a hill the navmesh may
+// be further from the ground than that, but `previous_height`, which is that of a point nearby, is
+// not.
+Vector3 project_to_ground(const CollisionMesh& mesh, Vector3 point, std::int32_t previous_height,
+                          std::size_t& test_count) {
   const Vector3 offset{0, 0, to_quanta(0.45 * agent_height_m)};
-  const std::optional<RayHit> hit = mesh.cast_ray(point + offset, point - offset, &test_count);
-  return hit ? hit->position : point;
+  for (const Vector3 center : {point, Vector3{point.x, point.y, previous_height}}) {
+    if (const auto hit = mesh.cast_ray(center + offset, center - offset, &test_count))
+      return hit->position;
+  }
+  return point;
 }
 
 // Further samples on a slope locate its crest and its foot.
@@ -25,8 +31,8 @@ void append_samples(const CollisionMesh& mesh, Vector3 end, int depth,
       std::abs(end.z - samples.back().z) <= max_vertical_error) {
     return samples.push_back(end);
   }
-  const Vector3 middle =
-      project_to_ground(mesh, interpolate_position(samples.back(), end, 0.5), test_count);
+  const Vector3 middle = project_to_ground(mesh, interpolate_position(samples.back(), end, 0.5),
+                                           samples.back().z, test_count);
   append_samples(mesh, middle, depth + 1, samples, test_count);
   append_samples(mesh, end, depth + 1, samples, test_count);
 }
@@ -71,10 +77,13 @@ std::vector<Vector3> simplify_path(std::span<const Vector3> samples) {
 }  // namespace
 
 std::vector<Vector3> fit_path_to_ground(const CollisionMesh& mesh, std::span<const Vector3> points,
-                                        std::size_t& test_count) {
+                                        std::int32_t start_height, std::size_t& test_count) {
   std::vector<Vector3> samples;
-  for (const Vector3& point : points)
-    append_samples(mesh, project_to_ground(mesh, point, test_count), 0, samples, test_count);
+  for (const Vector3& point : points) {
+    const std::int32_t previous_height = samples.empty() ? start_height : samples.back().z;
+    append_samples(mesh, project_to_ground(mesh, point, previous_height, test_count), 0, samples,
+                   test_count);
+  }
   return simplify_path(samples);
 }
 

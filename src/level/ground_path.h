@@ -12,6 +12,7 @@ namespace nimbara::level {
 // Adds to `test_count` as CollisionMesh::cast_ray does.
 [[nodiscard]] std::vector<Vector3> fit_path_to_ground(const CollisionMesh& mesh,
                                                       std::span<const Vector3> points,
+                                                      std::int32_t start_height,
                                                       std::size_t& test_count);
 
 }  // namespace nimbara::level

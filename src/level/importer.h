@@ -10,7 +10,6 @@ namespace nimbara::level {
 struct ImportedLevel {
   Level level;
   LevelGeometry geometry;  // Equals derive_geometry(level.get_bytes()).
-  std::vector<std::string> warnings;
 };
 
 // Throws std::runtime_error for an invalid source.

@@ -13,10 +13,10 @@ using Json = nlohmann::json;
 // Each function reads a value through JsonElement before it writes it, which checks the types.
 
 // Stores the roles, so that a change of the naming conventions cannot change a packed level.
-void record_mesh_roles(Json& json) {
+void record_mesh_roles(Json& json, std::span<const std::string_view> binary_parts) {
   const JsonElement document(json);
   const std::vector<SceneNode> nodes = list_scene_nodes(document);
-  const std::vector<MeshRole> roles = assign_mesh_roles(document, nodes);
+  const std::vector<MeshRole> roles = assign_mesh_roles(document, nodes, binary_parts);
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     Json& node = json["nodes"][nodes[index].node_index];
     const JsonElement& definition = nodes[index].definition;
@@ -50,10 +50,8 @@ void pack_accessors(Json& json, BufferPacker& packer) {
 // Returns whether the texture or extension `owner`, whose value is `value`, has an image.
 bool pack_image(const JsonElement& owner, Json& value, BufferPacker& packer) {
   const std::optional<JsonElement> source = owner.find_member("source");
-  const std::optional<std::size_t> index = source ? packer.add_image(*source) : std::nullopt;
-  value.erase("source");
-  if (index) value["source"] = *index;
-  return index.has_value();
+  if (source) value["source"] = packer.add_image(*source);
+  return source.has_value();
 }
 
 // Returns whether each texture has an image.
@@ -119,20 +117,20 @@ void normalize_metadata(Json& json) {
 
 }  // namespace
 
-PackedGltf pack_gltf(LevelSource source) {
+std::string pack_gltf(LevelSource source) {
   const GlbContents contents =
       has_glb_magic(source.bytes) ? decode_glb(source.bytes) : GlbContents{source.bytes};
   Json json = parse_json(contents.json);
   const JsonElement document(json);
   check_compatibility(document);
-  if (!document.find_extension(level_extension)) record_mesh_roles(json);
   BufferPacker packer(document, contents.binary, std::move(source.read_resource));
   pack_accessors(json, packer);
   pack_materials(json, packer);
   Json properties = packer.take_properties();
   for (const auto& property : properties.items()) json[property.key()].swap(property.value());
+  if (!document.find_extension(level_extension)) record_mesh_roles(json, packer.get_binary_parts());
   normalize_metadata(json);
-  return {encode_glb(json.dump(), packer.get_binary_parts()), packer.list_missing_files()};
+  return encode_glb(json.dump(), packer.get_binary_parts());
 }
 
 }  // namespace nimbara::level

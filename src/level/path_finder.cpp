@@ -129,7 +129,8 @@ PathResult PathFinder::find_path(Vector3 start, Vector3 destination, int node_bu
   }
   const std::vector<Vector3> points = sample_corridor(first->point, last->point, polygon_count);
   result.status = points.empty() ? PathStatus::too_long : PathStatus::found;
-  if (!points.empty()) result.corners = fit_path_to_ground(*ground_, points, result.test_count);
+  if (!points.empty())
+    result.corners = fit_path_to_ground(*ground_, points, start.z, result.test_count);
   return result;
 }
 

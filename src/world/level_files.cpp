@@ -31,9 +31,7 @@ level::ImportedLevel import_watched_level(const fs::path& path, const fs::path& 
   source.read_resource = [&, read_file = source.read_resource](const std::string& relative_path) {
     const fs::path resource = path.parent_path() / relative_path;
     fingerprints.try_emplace(resource, read_fingerprint(resource));
-    std::optional<std::string> bytes = read_file(relative_path);
-    if (!bytes) throw std::runtime_error("the file does not exist");
-    return bytes;
+    return read_file(relative_path);
   };
   return level::import_level(std::move(source));
 }

@@ -19,13 +19,12 @@ interface PackedDocument {
   meshes: { primitives: { material?: number }[] }[];
 }
 
-function selectCollisionMeshes({ nodes, meshes }: PackedDocument): null {
+function selectCollisionMeshes({ nodes, meshes }: PackedDocument): void {
   for (const node of nodes) {
     node.mesh = node.extensions?.NIMBARA_level?.collisionMesh;
     delete node.skin;
   }
   for (const primitive of meshes.flatMap(({ primitives }) => primitives)) delete primitive.material;
-  return null;
 }
 
 async function parseScene(loader: GLTFLoader, bytes: ArrayBuffer): Promise<Object3D> {
@@ -63,10 +62,11 @@ function indexTriangles(scene: Object3D): MeshBVH | undefined {
 }
 
 export async function parseLevel(bytes: ArrayBuffer): Promise<LoadedLevel> {
-  const collisionLoader = new GLTFLoader().register((parser) => ({
-    name: "NIMBARA_level",
-    beforeRoot: () => selectCollisionMeshes(parser.json as PackedDocument),
-  }));
+  // The parser counts the nodes of each mesh before it calls any hook of a plugin.
+  const collisionLoader = new GLTFLoader().register((parser) => {
+    selectCollisionMeshes(parser.json as PackedDocument);
+    return { name: "NIMBARA_level" };
+  });
   const [model, solids] = await Promise.all([parseScene(new GLTFLoader(), bytes), parseScene(collisionLoader, bytes)]);
   const { min, max } = new Box3().expandByObject(model).expandByObject(solids);
   return { model, triangles: indexTriangles(solids), area: { minX: min.x, minY: min.y, maxX: max.x, maxY: max.y }, maxHeight: max.z };

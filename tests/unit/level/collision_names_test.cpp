@@ -20,6 +20,17 @@ struct NamedScene : GltfBuilder {
     return add_node({{"name", name}, {"mesh", add_item("meshes", mesh)}}, parent);
   }
 
+  // Its triangle spans 2 m around `x`, and reaches a height of 20 m.
+  std::size_t add_object_at(const std::string& name, double x,
+                            std::optional<std::size_t> parent = std::nullopt) {
+    const auto height = static_cast<float>(json["nodes"].size());
+    Json mesh;
+    mesh["primitives"][0]["attributes"]["POSITION"] =
+        add_positions({-1, height, -1, 1, height, 1, 0, 20, 1});
+    return add_node(
+        {{"name", name}, {"mesh", add_item("meshes", mesh)}, {"translation", {x, 0, 0}}}, parent);
+  }
+
   [[nodiscard]] std::vector<std::size_t> list_solid_nodes() const {
     std::vector<std::size_t> indices;
     for (const Triangle& triangle : import_triangles())
@@ -77,6 +88,48 @@ TEST(CollisionNamesTest, NumberSelectsOneCopy) {
   const std::size_t second_collider = scene.add_object("UCX_House_02");
   EXPECT_THAT(scene.list_solid_nodes(),
               UnorderedElementsAre(original, first_collider, second_collider));
+}
+
+TEST(CollisionNamesTest, PositionSelectsACopyWhateverTheNumbersAre) {
+  NamedScene scene;
+  scene.add_object_at("Wall", 0);
+  const std::size_t distant_wall = scene.add_object_at("Wall.001", 20);
+  scene.add_object_at("Wall.002", 40);
+  const std::size_t first_part = scene.add_object_at("UCX_Wall", -0.5);
+  const std::size_t second_part = scene.add_object_at("UCX_Wall.001", 0.5);
+  const std::size_t third_part = scene.add_object_at("UCX_Wall.005", 40);
+  const std::size_t barrier = scene.add_object_at("UCX_Wall.006", 25);
+  EXPECT_THAT(scene.list_solid_nodes(),
+              UnorderedElementsAre(distant_wall, first_part, second_part, third_part, barrier));
+}
+
+TEST(CollisionNamesTest, ChildReplacesItsParentWhateverTheNumbersAre) {
+  NamedScene scene;
+  const std::size_t collider = scene.add_object("Arch-colonly.002", scene.add_object("Arch.001"));
+  EXPECT_THAT(scene.list_solid_nodes(), UnorderedElementsAre(collider));
+}
+
+TEST(CollisionNamesTest, SiblingIsReplacedInsteadOfTheGroupWithItsName) {
+  for (const char* number : {"", ".003"}) {
+    NamedScene scene;
+    const std::size_t instance = scene.add_node({{"name", "House"}});
+    scene.add_object_at(std::string("House") + number, 0, instance);
+    const std::size_t collider = scene.add_object_at("UCX_House", 0, instance);
+    const std::size_t fence = scene.add_object_at("Fence", 9, instance);
+    EXPECT_THAT(scene.list_solid_nodes(), UnorderedElementsAre(collider, fence)) << number;
+  }
+}
+
+TEST(CollisionNamesTest, GroupWithInstancesPassesOnOnlyItsOwnMarker) {
+  for (const bool is_group_marked : {false, true}) {
+    NamedScene scene;
+    const std::size_t group = scene.add_object(is_group_marked ? "Plants-nocol" : "Plants");
+    scene.json["meshes"].back()["name"] = "Bush-nocol";
+    scene.json["nodes"][group]["extensions"]["EXT_mesh_gpu_instancing"]["attributes"]
+              ["TRANSLATION"] = scene.add_positions({5, 0, 0});
+    scene.add_object("Hedge", group);
+    EXPECT_EQ(scene.list_solid_nodes().size(), is_group_marked ? 0U : 1U);
+  }
 }
 
 TEST(CollisionNamesTest, ParentWithAnotherNameAndNamesakeInAnotherGroupStaySolid) {

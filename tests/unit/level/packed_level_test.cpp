@@ -45,10 +45,15 @@ TEST_F(PackedLevelTest, CollisionNodeHasNoMeshForARenderer) {
                 R"({"name": "UCX_Wall", "extensions": {"NIMBARA_level": {"collisionMesh": 0}}})"));
 }
 
-TEST_F(PackedLevelTest, MissingImageGivesAWarningAndAnUntexturedMaterial) {
+TEST_F(PackedLevelTest, MissingImageIsAnError) {
   add_texture({{"uri", "wall.png"}});
-  EXPECT_THAT(import_glb().warnings,
-              testing::ElementsAre(HasSubstr("\"wall.png\" does not exist")));
+  EXPECT_THAT([&] { return import_glb(); },
+              throws_error_containing("\"wall.png\": the file does not exist"));
+}
+
+TEST_F(PackedLevelTest, TextureWithoutAnImageGivesAnUntexturedMaterial) {
+  add_texture({{"uri", "wall.png"}});
+  json["textures"][0].erase("source");
   EXPECT_FALSE(import_json().contains("images"));
   EXPECT_EQ(import_json()["materials"][0]["pbrMetallicRoughness"], Json::object());
 }
