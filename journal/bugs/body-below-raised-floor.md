@@ -12,9 +12,8 @@
   bridge, or from one that has flown under a locked room.
 - **Tests.** `LevelMovementTest.RaisedFloorLiftsTheBodiesBelowIt` and `HealthTest.SpawnPointBelowTheFloorRespawnsOnIt`.
 - **A bug of the fix.** An independent model tester found that a player who walked through a new tunnel into a district
-  that still copied the level was lifted to the street. An online player who arrives below the floor now stands still
-  until the next definition, or for 64 s. That is also the wait of one who comes from the older level.
-  `LevelMovementTest.PlayerWhoArrivesBelowTheFloorWaitsForTheNextLevel` shows it.
+  that still copied the level was lifted to the street. A wait of 64 s below the floor hid that, until [a saved
+  version](lagging-district-drops-player.md) replaced it.
 - **The same kind.** That tester also found that a portal whose destination was below a raised floor refused every
   `enter`. It shares `teleport_above_floor` with `respawn`, and `DoorsTest.PortalWithADestinationBelowTheFloorLeadsOntoIt`
   shows it.

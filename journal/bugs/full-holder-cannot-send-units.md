@@ -1,8 +1,7 @@
-# A full holder can't send a part of a stack
+# A full holder could not send a part of a stack
 
-- **Found by:** an independent model tester.
-- **Symptom:** `remote_give` of some units gets `LIMIT_EXCEEDED` at 4,096 items or 8 MiB.
-- **Cause:** A message carries whole items, so the stack is first split inside the sender.
-- **Fix:** None, and not attempted in code. The log checks the item count after each operation, so a fix changes the record format.
-- **Test:** `tests/system/reproductions/open/game/full_holder_cannot_send_units.js`.
-- **Cost and limits:** The refusal loses nothing. `give`, and sending a whole stack, work.
+- **Found by** a model tester of an earlier release.
+- **Symptom.** `remote_give` was `LIMIT_EXCEEDED` for a sender with 4,096 items or 8 MiB, although `give` worked.
+- **Cause.** It splits the stack inside the sender, and then sends the new one.
+- **Fix.** That creation is marked as sent, and needs no room in its holder.
+- **Test.** `fixed/game_rules/full_holder_cannot_send_units.js`.

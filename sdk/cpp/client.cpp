@@ -285,7 +285,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
     if (has_definition_changed) observer_.handle_definition(definition_);
     if (have_world_fields_changed) observer_.handle_world_fields(world_fields_.get_table());
     // It precedes handle_frame, which may report the body's pose.
-    if (is_corrected) observer_.handle_correction(private_state_.pose);
+    if (accept_reposition() || is_corrected) observer_.handle_correction(private_state_.pose);
     positions_.clear();
     for (const proto::ShardPosition& position : frame.positions()) {
       positions_.push_back({ShardId{position.shard()}, LogIndex{position.index()}});
@@ -342,6 +342,16 @@ class Client::Session final : private sdk::GatewayPair::Listener {
                                               &proto::Level::instance) > 0;
     return correction_detector_.detect_correction(
         {state.pose, state.tick, state.last_move_sequence}, has_level);
+  }
+
+  // Returns whether the server has set the pose of a character whose latest move is a report.
+  bool accept_reposition() {
+    const std::uint32_t count = private_state_.controller_state.reposition_count();
+    if (std::exchange(reposition_count_, count) == count) return false;
+    correction_detector_.discard_reports();
+    proto::ToGateway::Move move;
+    move.ParseFromArray(latest_move_.data(), static_cast<int>(latest_move_.size()));
+    return move.has_position();
   }
 
   // Returns whether the definition changed.
@@ -443,6 +453,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
   std::optional<Posture> posture_;
   sdk::Interpolator interpolator_;
   sdk::CorrectionDetector correction_detector_;
+  std::uint32_t reposition_count_ = 0;  // The latest one that the game knows of.
   sdk::InputPacer move_pacer_{/*max_interval=*/200ms};
   sdk::InputPacer action_pacer_{/*max_interval=*/750ms};
   bool has_unsent_move_ = false;
@@ -495,6 +506,7 @@ std::uint64_t Client::report_pose(const Pose& pose) {
   *move.mutable_position() = to_proto(pose.position);
   move.set_instance(to_number(pose.instance));
   move.set_heading(pose.heading);
+  move.set_reposition_count(session_->reposition_count_);
   const std::uint64_t sequence = session_->send_new_move(std::move(move));
   session_->correction_detector_.add_report(sequence, pose);
   return sequence;

@@ -19,6 +19,7 @@ class CorrectionDetector {
  public:
   [[nodiscard]] bool has_reports() const { return !reports_.empty(); }
   void add_report(std::uint64_t sequence, const Pose& pose);
+  void discard_reports() { reports_.clear(); }
   // Returns whether the game must move its body to `saved.pose`.
   [[nodiscard]] bool detect_correction(const SavedPose& saved, bool has_level);
 

@@ -42,7 +42,8 @@ class BodyMover {
     const Vector3 start = position_;
     const double max_distance = get_distance({}, displacement) + 0.5;
     visit_substeps(displacement, [&](Vector3 substep) {
-      const std::optional<Vector3> result = plan_substep(position_ + substep);
+      std::optional<Vector3> result = plan_substep(position_ + substep);
+      if (!result) result = plan_slide(position_ + substep);
       // A push out of a surface adds no speed. The first one always applies, so that it frees the
       // body.
       if (!result || (position_ != start &&
@@ -130,6 +131,21 @@ class BodyMover {
     return result;
   }
 
+  // A teleport or a door may have put the body too near a wall for one push to free it.
+  [[nodiscard]] std::optional<Vector3> plan_slide(Vector3 target) const {
+    const std::optional<glm::dvec3> separation = geometry_.find_overlap(core_capsule, position_);
+    if (!separation) return std::nullopt;
+    const glm::dvec3 direction{separation->x, separation->y, 0};
+    const double length = glm::length(direction);
+    if (length == 0) return std::nullopt;
+    // The part of the substep that leads into the wall is dropped.
+    const double depth =
+        std::max(0.0, -glm::dot(to_vector(target - position_), direction) / length);
+    const Vector3 slide = target + to_displacement(direction * (depth / length));
+    if (get_distance(position_, slide) < push_margin) return std::nullopt;
+    return plan_substep(slide + to_displacement(direction * (max_substep_length / length)));
+  }
+
   bool take_substep(Vector3 target) {
     const std::optional<Vector3> result = plan_substep(target);
     position_ = result.value_or(position_);
@@ -159,7 +175,8 @@ Body step_body(const LocalGeometry& geometry, Body body, const MoveCommand& comm
       return {*end};
   }
   BodyMover mover(geometry, body.position);
-  if (command.is_jump && body.vertical_speed == 0 && mover.is_on_ground())
+  if (command.is_jump && body.vertical_speed == 0 &&
+      (mover.is_on_ground() || geometry.is_wedged(body.position)))
     body.vertical_speed = to_quanta(jump_speed_mps);
   const bool stays_on_ground = body.vertical_speed == 0 && mover.is_supported();
   mover.move_horizontally({command.displacement.x, command.displacement.y, 0}, stays_on_ground);

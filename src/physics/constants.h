@@ -26,6 +26,8 @@ inline constexpr Capsule core_capsule{quanta_per_meter * 6 / 10, quanta_per_mete
                                       0.1 * quanta_per_meter};
 // Ground within this distance of its axis carries a body: across a crack, or beyond an edge.
 inline constexpr std::int32_t support_radius = body_radius;
+// A surface whose normal has a lower z is a wall, which slows no fall.
+inline constexpr double min_contact_normal_z = 0.15;
 
 inline constexpr double gravity_mps2 = 9.81;
 inline constexpr double jump_speed_mps = 4.5;  // The apex is 1.03 m high.

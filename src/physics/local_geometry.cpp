@@ -150,6 +150,39 @@ std::optional<Ground> LocalGeometry::find_support(Vector3 feet, std::int32_t max
   return steep_ground;
 }
 
+bool LocalGeometry::is_wedged(Vector3 feet) const {
+  constexpr int ray_count = 8;
+  constexpr double reach = 2 * body_radius;  // It exceeds the radius of any engine's capsule.
+  const Vector3 start = feet + Vector3{0, 0, body_radius};
+  std::vector<dvec3> normals;
+  for (int index = 0; index < ray_count; ++index) {
+    const double angle = glm::radians(360.0 * index / ray_count);
+    const auto hit = cast_ray(
+        start, start + to_displacement(reach * dvec3{std::cos(angle), std::sin(angle), 0}));
+    if (!hit) continue;
+    const auto [x, y, z] = hit->normal;
+    if (z > -min_contact_normal_z) normals.emplace_back(x, y, z < min_contact_normal_z ? 0 : z);
+  }
+  // It slides if every surface is a wall that it does not approach, or falls by over 45°.
+  const auto can_slide = [&](dvec3 direction) {
+    constexpr double tolerance = 0.05;
+    direction.z = 0;
+    const double length = glm::length(direction);
+    return length > 1e-3 && std::ranges::all_of(normals, [&](const dvec3& normal) {
+             return glm::dot(normal, direction) / length > normal.z - tolerance;
+           });
+  };
+  // The steepest descent is that of one surface, or follows the crease of two.
+  for (const dvec3& first : normals) {
+    const auto can_follow_crease = [&](const dvec3& second) {
+      return can_slide(glm::cross(first, second));
+    };
+    if (can_slide(first) || std::ranges::any_of(normals, can_follow_crease)) return false;
+  }
+  return std::ranges::any_of(
+      normals, [](const dvec3& normal) { return normal.z > 0 && !is_walkable_slope(normal.z); });
+}
+
 bool LocalGeometry::is_open_ground(Vector3 start, Vector3 end) const {
   level::Bounds box{start, start};
   box.include_point(end);

@@ -39,6 +39,9 @@ class LocalGeometry {
   // Like find_ground, but also tries eight points at `radius`, and prefers a walkable surface.
   [[nodiscard]] std::optional<Ground> find_support(Vector3 feet, std::int32_t max_depth,
                                                    std::int32_t radius) const;
+  // Returns whether steep surfaces hold a body as a V-shaped ditch does: it can slide down in no
+  // direction. That is a base for a jump.
+  [[nodiscard]] bool is_wedged(Vector3 feet) const;
   // Returns true only if every surface near a body on its way is the walkable ground at its feet.
   // Most steps are like that, and then need no other test.
   [[nodiscard]] bool is_open_ground(Vector3 start, Vector3 end) const;

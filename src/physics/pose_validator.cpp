@@ -18,8 +18,6 @@ constexpr std::int32_t support_depth = quanta_per_meter * 3 / 10;
 constexpr std::int32_t max_sink_depth = quanta_per_meter / 5;
 // How far beside the middle of the straight line a passage may lead.
 constexpr std::array detour_widths_m{0.2, -0.2, 0.45, -0.45};
-// A surface whose normal has a lower z is a wall, which slows no fall.
-constexpr double min_contact_normal_z = 0.15;
 
 double get_apex_height_m(double speed_mps) { return speed_mps * speed_mps / (2 * gravity_mps2); }
 
@@ -33,13 +31,47 @@ void allow_launch(ReportState& state, std::int32_t ground_height, double speed_m
   state.fall_speed = std::min(state.fall_speed, fall_speed);
 }
 
-// Both the reports and the slope must show the climb.
-double get_climb_speed_mps(const Ground& ground, const ReportLimits& limits, Vector3 displacement) {
+double get_slope_rise(const Ground& ground, Vector3 displacement) {
+  return -(ground.normal.x * displacement.x + ground.normal.y * displacement.y) / ground.normal.z;
+}
+
+// `rise` is the height that the slope gains over `displacement`.
+double get_climb_speed_mps(const ReportLimits& limits, Vector3 displacement, double rise) {
   const double length = get_distance({}, {displacement.x, displacement.y, 0});
-  const double slope_rise =
-      -(ground.normal.x * displacement.x + ground.normal.y * displacement.y) / ground.normal.z;
-  return to_meters(std::min({slope_rise, length, 1.0 * displacement.z})) /
+  return to_meters(std::min(rise, length)) /
          std::max(to_seconds(limits.step_duration), to_meters(length) / limits.max_speed_mps);
+}
+
+// Few reports of a fast vehicle, or none, lie on a short ramp, so they understate its climb. This
+// measures the ground under the way to `end`. A slope counts if it is longer than a kerb's bevel.
+void allow_ramp_launch(const LocalGeometry& geometry, const ReportLimits& limits, Vector3 end,
+                       ReportState& state) {
+  constexpr double min_ramp_length = 0.75 * quanta_per_meter;
+  constexpr int window_sample_count = 3;
+  constexpr double sample_distance = min_ramp_length / window_sample_count;
+  const Vector3 displacement = end - state.position;
+  const double length = get_distance({}, {displacement.x, displacement.y, 0});
+  if (displacement.z <= 0 || get_climb_speed_mps(limits, displacement, length) <= jump_speed_mps)
+    return;
+  std::vector<std::optional<Ground>> samples;  // From `end` backwards, to before the start.
+  while (sample_distance * static_cast<double>(samples.size()) <= length + min_ramp_length) {
+    const double fraction = 1 - sample_distance * static_cast<double>(samples.size()) / length;
+    samples.push_back(geometry.find_ground(
+        state.position + to_displacement(to_vector(displacement) * fraction), step_height));
+  }
+  for (std::size_t index = samples.size(); index-- > window_sample_count;) {
+    const std::optional<Ground>& foot = samples[index];
+    const std::optional<Ground>& top = samples[index - window_sample_count];
+    if (!foot || !top || !foot->is_walkable || !top->is_walkable) continue;
+    const double speed_mps = get_climb_speed_mps(
+        limits, displacement,
+        std::min({get_slope_rise(*foot, displacement), get_slope_rise(*top, displacement),
+                  (top->height - foot->height) * length / min_ramp_length}));
+    if (speed_mps <= jump_speed_mps) continue;
+    const std::int32_t max_height = state.max_height;
+    allow_launch(state, top->height, speed_mps);
+    state.max_height = std::max(state.max_height, max_height);
+  }
 }
 
 // Returns whether the body's capsule touches something that it would approach by sinking.
@@ -50,17 +82,6 @@ bool is_resting_on_edge(const LocalGeometry& geometry, Vector3 position) {
     return separation ? glm::length(*separation) : body_capsule.radius;
   };
   return measure_clearance(probe_depth) + min_contact_normal_z * probe_depth < measure_clearance(0);
-}
-
-// The samples are closer than the core's diameter, so no triangle fits between two.
-bool is_segment_free(const LocalGeometry& geometry, Vector3 start, Vector3 end) {
-  const double sample_count = std::ceil(get_distance(start, end) / core_capsule.radius);
-  Vector3 previous_sample = start;
-  for (int index = 1; index <= sample_count; ++index) {
-    const Vector3 sample = level::interpolate_position(start, end, index / sample_count);
-    if (!geometry.can_move_core(std::exchange(previous_sample, sample), sample)) return false;
-  }
-  return true;
 }
 
 // Returns whether a surface is between the sink depth and `height` above `position`.
@@ -125,6 +146,17 @@ std::int32_t ReportLimits::get_max_allowance() const {
   return to_quanta(max_speed_mps * (to_seconds(step_duration) + max_jitter_s));
 }
 
+// The samples are closer than the core's diameter, so no triangle fits between two.
+bool is_segment_free(const LocalGeometry& geometry, Vector3 start, Vector3 end) {
+  const double sample_count = std::ceil(get_distance(start, end) / core_capsule.radius);
+  Vector3 previous_sample = start;
+  for (int index = 1; index <= sample_count; ++index) {
+    const Vector3 sample = level::interpolate_position(start, end, index / sample_count);
+    if (!geometry.can_move_core(std::exchange(previous_sample, sample), sample)) return false;
+  }
+  return true;
+}
+
 ReportState make_report_state(const LocalGeometry& geometry, const ReportLimits& limits,
                               const Body& body) {
   const double apex_height_m = get_apex_height_m(to_meters(std::max(body.vertical_speed, 0)));
@@ -134,11 +166,13 @@ ReportState make_report_state(const LocalGeometry& geometry, const ReportLimits&
   if (body.vertical_speed == 0) state.fall_speed = -to_quanta(2 * gravity_mps2 * max_jitter_s);
   if (const auto ground = find_walkable_support(geometry, body.position))
     allow_launch(state, ground->height, jump_speed_mps);
+  else if (body.vertical_speed == 0 && geometry.is_wedged(body.position))
+    allow_launch(state, body.position.z, jump_speed_mps);
   return state;
 }
 
 Violation validate_report(const LocalGeometry& geometry, const ReportLimits& limits,
-                          Vector3 position, ReportState& state) {
+                          Vector3 position, ReportState& state, bool is_vehicle) {
   const Vector3 offset = position - state.position;
   const double distance =
       get_distance({}, {offset.x, offset.y, limits.can_fly ? std::max(offset.z, 0) : 0});
@@ -152,9 +186,12 @@ Violation validate_report(const LocalGeometry& geometry, const ReportLimits& lim
       (crosses_axis(geometry, position, core_capsule.upper_height) &&
        !crosses_axis(geometry, state.position, core_capsule.upper_height)))
     return Violation::obstructed;
+  ReportState launched = state;
+  if (is_vehicle && !limits.can_fly) allow_ramp_launch(geometry, limits, position, launched);
   const Violation violation = check_passage(
-      geometry, state.position, limits.can_fly ? position.z : state.max_height, position);
-  if (violation != Violation::none && !try_walk(geometry, position, state)) return violation;
+      geometry, state.position, limits.can_fly ? position.z : launched.max_height, position);
+  if (violation != Violation::none && !try_walk(geometry, position, launched)) return violation;
+  state = launched;
   state.position = position;
   state.distance_allowance -= static_cast<std::int32_t>(distance);
   return Violation::none;
@@ -177,12 +214,17 @@ void advance_report_state(const LocalGeometry& geometry, const ReportLimits& lim
       std::min(fall_speed + to_quanta(gravity_mps2 * duration_s), to_quanta(max_fall_speed_mps));
   const auto ground = geometry.find_support(state.position, support_depth, support_radius);
   if (ground && ground->is_walkable) {
+    // Both the reports and the slope must show the climb.
+    const double rise =
+        std::min(get_slope_rise(*ground, vehicle_displacement), 1.0 * vehicle_displacement.z);
     return allow_launch(
         state, ground->height,
-        std::max(jump_speed_mps, get_climb_speed_mps(*ground, limits, vehicle_displacement)));
+        std::max(jump_speed_mps, get_climb_speed_mps(limits, vehicle_displacement, rise)));
   }
   if ((ground && ground->normal.z > min_contact_normal_z) ||
       is_resting_on_edge(geometry, state.position)) {
+    if (geometry.is_wedged(state.position))
+      return allow_launch(state, state.position.z, jump_speed_mps);
     // Such a contact may slow a fall, but is no base for a jump.
     state.fall_speed = std::min(state.fall_speed, -to_quanta(gravity_mps2 * max_jitter_s));
     return;

@@ -31,14 +31,18 @@ struct ReportState {
   bool operator==(const ReportState&) const = default;
 };
 
+// Returns whether core_capsule can move straight between two positions of the feet.
+[[nodiscard]] bool is_segment_free(const LocalGeometry& geometry, Vector3 start, Vector3 end);
+
 // Returns the state of a body that the server has placed or moved so far.
 [[nodiscard]] ReportState make_report_state(const LocalGeometry& geometry,
                                             const ReportLimits& limits, const Body& body);
 
 // Adopts `position` unless it is a violation, which leaves `state` unchanged. Call it at most once
-// for each step.
+// for each step. A vehicle may have jumped off a ramp on its way there.
 [[nodiscard]] Violation validate_report(const LocalGeometry& geometry, const ReportLimits& limits,
-                                        Vector3 position, ReportState& state);
+                                        Vector3 position, ReportState& state,
+                                        bool is_vehicle = false);
 
 // Call it at the end of each step, whether or not a report has arrived. `vehicle_displacement` is
 // that of the step if the body can jump off a ramp, and otherwise 0. If max_height sinks below the

@@ -14,6 +14,7 @@
 #include <algorithm>
 
 #include "core/limits.h"
+#include "game/transaction/content.h"
 #include "game/transaction/objects.h"
 #include "script/bindings/validation.h"
 #include "world/edit_checks.h"
@@ -86,6 +87,12 @@ void add_objects(const Placement& placement, proto::ChangeDefinition& change) {
 bool has_unique_key(const Placement& placement) {
   return std::ranges::any_of(placement.objects, [](const proto::Object& object) {
     return !object.data().unique_key().empty();
+  });
+}
+
+bool has_weapon(const std::pair<const std::string, Placement>& placement) {
+  return std::ranges::any_of(placement.second.objects, [](const proto::Object& object) {
+    return game::get_public_state(object.data()).weapon_damage() > 0;
   });
 }
 
@@ -186,6 +193,11 @@ std::optional<PlannedChange> make_change(const World& world, const proto::WorldD
   proto::Content content = world.content;
   content.set_max_door_width_mm(
       std::max(content.max_door_width_mm(), current_content.max_door_width_mm()));
+  // The items that earlier definitions have made keep their damage.
+  if (!game::Content(content).has_weapons()) {
+    content.set_has_weapons(game::Content(current_content).has_weapons() ||
+                            std::ranges::any_of(world.placements, has_weapon));
+  }
   if (plan.has_remaining_placements) content.set_final_version(current.version() + batches.size());
   for (const auto& [key, digest] : digests) {
     content.add_placement_keys(key);

@@ -84,6 +84,7 @@ export class Chat {
   }
 
   showEvent({ name, actor, payload, channel }: GameEvent): void {
+    if (name === "movement_violation") return; // The correction has moved the character.
     const prefix = channel ? `[${channel}] ` : "";
     const fields = typeof payload === "object" && !Array.isArray(payload) ? payload : null;
     if (name !== "chat" || !fields) {

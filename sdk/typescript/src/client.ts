@@ -444,7 +444,7 @@ export class Client extends Emitter<ClientEvents> {
     for (const object of changes.removed) this.emit("remove", object);
     for (const object of changes.added) this.emit("add", object);
     for (const [object, details] of changes.changed) this.emit("change", object, details);
-    if (isCorrected) this.emit("correction", this.location);
+    if (this.#movement.acceptRepositionCount(this.#privateState.repositionCount) || isCorrected) this.emit("correction", this.location);
     if (isPrivateStateNew) this.emit("privateState", this.privateState);
     if (inspection) this.emit("inspection", inspection);
     for (const result of results) this.emit("result", result);

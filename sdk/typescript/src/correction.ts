@@ -22,6 +22,10 @@ export class CorrectionDetector {
     if (this.#reports.push({ sequence, location }) > MAX_REPORT_COUNT) this.#reports.shift();
   }
 
+  discardReports(): void {
+    this.#reports = [];
+  }
+
   /** Returns whether the game must move its body to `saved.location`. */
   detectCorrection(saved: SavedLocation, hasLevel: boolean): boolean {
     const previous = this.#previous;

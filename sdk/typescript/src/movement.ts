@@ -56,6 +56,7 @@ export class Movement {
   #sequence = 0;
   #headingSequence = 0; // The sequence of the latest move that chose a heading.
   #jumpSequence = 0; // The sequence of the latest move that requested a jump.
+  #repositionCount = 0; // The latest one that the game knows of.
   #message?: MoveMessage;
   #posture?: ReturnType<typeof encodePosture>;
   #repeatTimer?: ReturnType<typeof setTimeout>;
@@ -115,10 +116,10 @@ export class Movement {
     this.#repeatMove();
   }
 
-  reportPose(pose: LocationInput): number {
+  reportPose(pose: LocationInput, repositionCount = this.#repositionCount): number {
     const location = { z: 0, heading: 0, instance: this.location.instance, ...pose };
-    this.#sendMove(encodeLocation(location));
-    this.#repeatMove = () => void this.reportPose(location);
+    this.#sendMove({ ...encodeLocation(location), repositionCount });
+    this.#repeatMove = () => void this.reportPose(location, repositionCount);
     this.#correctionDetector.addReport(this.#sequence, location);
     const sendTime = performance.now();
     const velocity = { x: 0, y: 0, z: 0 };
@@ -183,6 +184,14 @@ export class Movement {
       { location: this.location, tick, lastMoveSequence, isMoving: Math.hypot(velocity.x, velocity.y, velocity.z) > 0 },
       world.levels.has(this.location.instance),
     );
+  }
+
+  /** Returns whether the server has set the pose of a character whose latest move is a report. */
+  acceptRepositionCount(count: number): boolean {
+    if (count === this.#repositionCount) return false;
+    this.#repositionCount = count;
+    this.#correctionDetector.discardReports();
+    return this.#message?.position !== undefined;
   }
 
   getPose(object: WorldObject, now: number): Pose {

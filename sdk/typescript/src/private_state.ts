@@ -83,6 +83,7 @@ function decodeOffer(
 
 export class PrivateStateTracker {
   state: PrivateState = { balance: 0, inventory: [], isInventoryComplete: true, tradeOffers: [], channels: [], fields: {} };
+  repositionCount = 0;
   #inventory = new ItemList(true);
   /** From a welcome until the next private change. */
   #isResetPending = false;
@@ -101,6 +102,7 @@ export class PrivateStateTracker {
     this.#change = frame.privateChange ?? this.#change;
     const { balance = 0n, controllerState = new Uint8Array() } = this.#change ?? {};
     const state = parseState(proto.ControllerStateSchema, controllerState);
+    this.repositionCount = state.repositionCount;
     this.state = {
       balance: decodeInteger(balance),
       inventory: this.#inventory.listItems(),

@@ -30,7 +30,8 @@ void update_lent_root(FencedStore& store, proto::Operation::Update update) {
 
 }  // namespace
 
-void create_object(FencedStore& store, const proto::Object& message) {
+void create_object(FencedStore& store, const proto::Operation::Create& create) {
+  const proto::Object& message = create.object();
   ObjectStore& objects = store.get_objects();
   check_new_object(message, store.get_writer().rules_version);
   if (!message.data().links().empty() || !message.data().unique_key().empty() ||
@@ -47,7 +48,7 @@ void create_object(FencedStore& store, const proto::Object& message) {
   object.grant_index = {};
   object.tick = {};
   store.get_undo_log().remember_object(object.id);
-  store.check_containment(objects.put(std::move(object)).id);
+  store.check_containment(objects.put(std::move(object)).id, create.is_sent());
 }
 
 void update_object(FencedStore& store, const proto::Operation::Update& update) {

@@ -6,7 +6,7 @@
 
 namespace nimbara {
 
-void create_object(FencedStore& store, const proto::Object& message);
+void create_object(FencedStore& store, const proto::Operation::Create& create);
 void update_object(FencedStore& store, const proto::Operation::Update& update);
 void change_login(FencedStore& store, const proto::Operation::ChangeLogin& change);
 void record_result(FencedStore& store, const proto::Operation::RecordResult& record);

@@ -40,7 +40,7 @@ void StoreEditor::roll_back() {
 void StoreEditor::dispatch(const proto::Operation& operation) {
   switch (operation.type_case()) {
     case proto::Operation::kCreate:
-      return create_object(store_, operation.create().object());
+      return create_object(store_, operation.create());
     case proto::Operation::kDeleteObject:
       return key_claims_.delete_object(store_, operation.delete_object());
     case proto::Operation::kUpdate:

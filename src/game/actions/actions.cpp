@@ -145,6 +145,8 @@ void run_remote_rule(Transaction& transaction, const ParsedAction& parsed) {
     case Action::kRemoteGive:
       return send_item(transaction, target, action.remote_give());
     case Action::kAttack:
+      require(local == nullptr ? !parsed.is_remote_hidden : local->layers != 0,
+              proto::RESULT_UNKNOWN_TARGET);
       return send_attack(transaction, target, action.attack());
     case Action::kStaff:
       return issue_command(transaction, action.staff(), target, kind);

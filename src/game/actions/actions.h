@@ -24,6 +24,7 @@ struct ParsedAction {
   Reach reach = Reach::nearby;
   // The kind of a remote party that is not in the actor's partition.
   proto::Kind remote_kind = proto::KIND_UNKNOWN;
+  bool is_remote_hidden = false;
   bool allows_restrained_actor = false;  // The option of a script's action.
 };
 

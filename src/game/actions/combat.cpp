@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "game/actions/coupling.h"
 #include "game/items/stacks.h"
 #include "game/space/shot.h"
 #include "game/transaction/events.h"
@@ -21,15 +22,14 @@ Duration get_attack_interval(const proto::PublicState& weapon) {
 void consume_attack_rate(Transaction& transaction, Duration interval) {
   // It absorbs the jitter of a client that keeps the rate.
   const Duration max_advance = std::clamp(interval, attack_interval / 2, attack_interval);
-  Duration longest_interval = std::max(interval, attack_interval);
-  for (const proto::TypeDefinition& type : transaction.get_content().get_message().types())
-    longest_interval = std::max(longest_interval, get_attack_interval(type.public_state()));
   proto::ServerState state = get_server_state(*transaction.get_actor().data);
-  const Duration delay = get_remaining_delay(transaction, state.attack_world_time_us(),
-                                             longest_interval + attack_interval);
+  // Releases up to 0.5.0 saved no delay.
+  const Duration max_delay = state.attack_delay_us() != 0 ? Duration{1us * state.attack_delay_us()}
+                                                          : max_attack_interval + attack_interval;
+  const Duration delay = get_remaining_delay(transaction, state.attack_world_time_us(), max_delay);
   require(delay <= (attack_burst_count - 1) * max_advance, proto::RESULT_RATE_LIMITED);
-  state.set_attack_world_time_us(transaction.get_world_time_us() +
-                                 to_microseconds(delay + interval));
+  state.set_attack_delay_us(to_microseconds(delay + interval));
+  state.set_attack_world_time_us(transaction.get_world_time_us() + state.attack_delay_us());
   transaction.set_state(transaction.get_actor_id(), state);
 }
 
@@ -49,7 +49,9 @@ void send_attack(Transaction& transaction, ObjectId target, const proto::Action:
   proto::MessagePayload payload;
   proto::MessagePayload::HealthChange& change = *payload.mutable_health_change();
   change.set_amount(-std::int64_t{weapon_state.weapon_damage()});
-  *change.mutable_origin() = to_proto(actor.pose);
+  Pose origin = actor.pose;
+  origin.velocity = get_limited_velocity(transaction, actor);  // The muzzle may lead by it.
+  *change.mutable_origin() = to_proto(origin);
   const double default_range_mm =
       std::clamp(1000 * transaction.get_definition().interaction_radius_m(), 0.0, 1e9);
   change.set_range_mm(weapon_state.weapon_range_mm() != 0

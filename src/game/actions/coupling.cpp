@@ -5,10 +5,10 @@
 #include "game/actions/doors.h"
 #include "game/actions/health.h"
 #include "game/actions/loans.h"
+#include "game/space/level_body.h"
 #include "game/space/motion.h"
-#include "game/space/obstacle_map.h"
-#include "game/space/raycast.h"
 #include "game/space/speed.h"
+#include "game/space/speed_limit.h"
 #include "game/space/terrain.h"
 #include "game/transaction/objects.h"
 
@@ -75,34 +75,55 @@ void set_parent(Transaction& transaction, const Object& child, ObjectId parent) 
   leave_navmesh_path(transaction, child.id);
 }
 
+bool has_level(const Transaction& transaction, const Object& object) {
+  return find_level_definition(transaction.get_definition(), object.pose.instance) != nullptr;
+}
+
+Vector3 limit_velocity(const Transaction& transaction, const Object& steering_root,
+                       Vector3 velocity) {
+  if (is_npc(get_kind(steering_root))) return velocity;
+  SpeedLimit limit = get_speed_limit(transaction.get_content(), steering_root);
+  if (get_kind(steering_root) == proto::KIND_PLAYER_CHARACTER &&
+      decode_motion(steering_root).momentum_step_count > 0)
+    limit.add_momentum(get_server_state(*steering_root.data).momentum_mm_per_s());
+  if (!limit.can_fly && has_level(transaction, steering_root)) velocity.z = 0;
+  return limit_length(
+      velocity, get_step_length(limit.max_speed_mm_per_s, transaction.get_definition().tick_hz()));
+}
+
 // Does nothing unless `rider` has a seat in `vehicle`.
-void vacate_seat(Transaction& transaction, const Object& rider, const Object& vehicle) {
+void vacate_seat(Transaction& transaction, const Object& rider, const Object& vehicle,
+                 const Object& steering_root) {
   proto::PublicState vehicle_state = get_public_state(*vehicle.data);
   const auto seat = std::ranges::find(vehicle_state.riders(), to_number(rider.id));
   if (seat == vehicle_state.riders().end()) return;
   vehicle_state.mutable_riders()->erase(seat);
   transaction.set_state(vehicle.id, vehicle_state);
-  start_momentum(transaction, rider.id,
-                 get_speed_mm_per_s(vehicle.pose.velocity, transaction.get_definition().tick_hz()));
+  const Vector3 velocity = limit_velocity(transaction, steering_root, vehicle.pose.velocity);
+  start_momentum(transaction, rider.id, velocity,
+                 get_speed_mm_per_s(velocity, transaction.get_definition().tick_hz()));
 }
 
-void gather_group(Transaction& transaction, ObjectId member, const Pose& pose) {
+// Pulls the group of `member` to `carrier`, which belongs to another group or has just left it.
+void gather_group(Transaction& transaction, ObjectId member, const Object& carrier) {
   const ObjectStore& store = transaction.get_store();
   for (const ObjectId id : store.collect_group(store.get(member))) {
-    if (store.get(id).pose.position != pose.position) pull_root(transaction, id, pose);
+    if (id == member || store.get(id).pose.position != carrier.pose.position)
+      pull_root(transaction, id, carrier.pose);
   }
+  invalidate_group_reports(transaction, member);
 }
 
-// On a level, the offset of a trailer may have taken it behind a wall or into a hill.
-void free_detached_child(Transaction& transaction, const Object& child, const Pose& parent_pose) {
+// On a level only `steering_root` has collided, so the offset of `child` may have taken it behind a
+// wall or a door, or into a hill.
+void free_detached_child(Transaction& transaction, const Object& child,
+                         const Object& steering_root) {
+  if (child.id == steering_root.id || !has_level(transaction, child)) return;
+  inherit_body_state(transaction, child.id, steering_root);
   const ObstacleMap* obstacles = transaction.get_obstacles();
-  if (obstacles == nullptr || obstacles->get_terrain().find_level(parent_pose.instance) == nullptr)
-    return;
-  constexpr Vector3 center{0, 0, quanta_per_meter / 2};
-  std::size_t test_count = 0;
-  if (cast_ray(obstacles->get_terrain(), {parent_pose.instance, parent_pose.position + center},
-               child.pose.position + center, test_count))
-    gather_group(transaction, child.id, parent_pose);
+  if (obstacles != nullptr && child.pose.position != steering_root.pose.position &&
+      !can_body_pass(*obstacles, steering_root.pose, child.pose.position))
+    gather_group(transaction, child.id, steering_root);
 }
 
 }  // namespace
@@ -119,12 +140,30 @@ Steering find_steering(const ObjectStore& store, const Object& member) {
   return {root.id, ObjectId{}};
 }
 
+Vector3 get_limited_velocity(const Transaction& transaction, const Object& member) {
+  return limit_velocity(transaction, find_root(transaction.get_store(), member),
+                        member.pose.velocity);
+}
+
+// The reports of the other members move nothing.
+void invalidate_group_reports(Transaction& transaction, ObjectId member) {
+  const ObjectStore& store = transaction.get_store();
+  const Object* driver = store.find(find_steering(store, store.get(member)).driver);
+  if (driver != nullptr && get_kind(*driver) == proto::KIND_PLAYER_CHARACTER)
+    invalidate_reports(transaction, driver->id);
+}
+
 void couple_objects(Transaction& transaction, const Object& child, const Object& parent) {
   require(find_parent(transaction.get_store(), child) == nullptr && !is_linked(child, parent.id),
           proto::RESULT_ALREADY_COUPLED);
   require(!get_public_state(*child.data).is_frozen(), proto::RESULT_FROZEN);
+  const ObjectStore& store = transaction.get_store();
+  const Object former_root = find_root(store, store.get(parent.id));
   transaction.link_objects(child.id, parent.id);
   set_parent(transaction, child, parent.id);
+  // A cycle follows its preferred anchor.
+  if (former_root.id == child.id)
+    inherit_body_state(transaction, find_root(store, store.get(child.id)).id, former_root);
 }
 
 void mount(Transaction& transaction, const Object& vehicle) {
@@ -133,7 +172,7 @@ void mount(Transaction& transaction, const Object& vehicle) {
   proto::PublicState state = get_public_state(*vehicle.data);
   require(static_cast<std::uint32_t>(state.riders_size()) < state.seat_count(),
           proto::RESULT_NO_FREE_SEAT);
-  pull_root(transaction, rider.id, vehicle.pose);  // First, so that the link widens no group.
+  gather_group(transaction, rider.id, vehicle);  // First, so that the link widens no group.
   couple_objects(transaction, rider, vehicle);
   state.add_riders(to_number(rider.id));
   transaction.set_state(vehicle.id, state);
@@ -156,10 +195,13 @@ void grapple(Transaction& transaction, const Object& target) {
     require_unlocked(*find_parent(store, target));
     detach_object(transaction, target);
   }
+  // A level stops only the steering root, so an offset would take the target through a wall. In a
+  // cycle the target is that root already.
+  if (has_level(transaction, actor) && find_parent(store, store.get(target.id)) == nullptr &&
+      find_root(store, actor).id != target.id) {
+    gather_group(transaction, target.id, actor);
+  }
   couple_objects(transaction, transaction.get_object(target.id), actor);
-  // A level stops only the steering root, so an offset would take the target through a wall.
-  if (find_level_definition(transaction.get_definition(), actor.pose.instance) == nullptr) return;
-  gather_group(transaction, actor.id, actor.pose);
 }
 
 void release(Transaction& transaction) {
@@ -185,25 +227,28 @@ void detach_object(Transaction& transaction, const Object& target) {
   const Object* parent = find_parent(transaction.get_store(), target);
   if (parent == nullptr) throw Refusal{proto::RESULT_NOT_COUPLED};
   const ObjectId parent_id = parent->id;
+  const Object steering_root = find_root(transaction.get_store(), target);
   transaction.unlink_objects(target.id, parent_id);
   set_parent(transaction, target, ObjectId{});
-  vacate_seat(transaction, target, transaction.get_object(parent_id));
-  free_detached_child(transaction, target, transaction.get_object(parent_id).pose);
+  vacate_seat(transaction, target, transaction.get_object(parent_id), steering_root);
+  free_detached_child(transaction, target, steering_root);
 }
 
 void remove_couplings(Transaction& transaction, ObjectId id) {
   const ObjectStore& store = transaction.get_store();
+  Object object = transaction.get_object(id);
+  const Object steering_root = find_root(store, object);
   std::size_t state_byte_count = 0;
-  for (const ObjectId child_id : collect_children(store, transaction.get_object(id))) {
+  for (const ObjectId child_id : collect_children(store, object)) {
     const Object child = transaction.get_object(child_id);
     transaction.unlink_objects(child_id, id);
     state_byte_count += child.data->public_state().size();
     if (state_byte_count <= max_detached_state_byte_count)
       set_parent(transaction, child, ObjectId{});
-    vacate_seat(transaction, child, transaction.get_object(id));
-    free_detached_child(transaction, child, transaction.get_object(id).pose);
+    vacate_seat(transaction, child, transaction.get_object(id), steering_root);
+    free_detached_child(transaction, child, steering_root);
   }
-  const Object object = transaction.get_object(id);
+  object = transaction.get_object(id);
   if (find_parent(store, object) != nullptr) detach_object(transaction, object);
 }
 

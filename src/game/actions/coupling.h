@@ -14,6 +14,12 @@ struct Steering {
 
 [[nodiscard]] Steering find_steering(const ObjectStore& store, const Object& member);
 
+// Returns the velocity of `member` within the speed limit of its group. Its latest step may exceed
+// that by a fall, or by the distance of late pose reports.
+[[nodiscard]] Vector3 get_limited_velocity(const Transaction& transaction, const Object& member);
+// Call it after the pose of the group of `member` was set, so that no earlier report undoes that.
+void invalidate_group_reports(Transaction& transaction, ObjectId member);
+
 // The rules of the actions with the same names. They throw Refusal.
 void mount(Transaction& transaction, const Object& vehicle);
 void dismount(Transaction& transaction);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "game/space/motion.h"
+#include "game/space/speed.h"
 #include "game/transaction/objects.h"
 #include "protocol/codec/conversions.h"
 
@@ -62,7 +63,7 @@ bool has_assigned_lent_route(const Transaction& transaction, const Object& lent,
              get_server_state(*borrowed.data).route(), get_server_state(*lent.data).route());
 }
 
-// Up to the walking speed, momentum has no step count, and only replaces the move.
+// Up to the speed limit of the character, momentum has no step count, and only replaces the move.
 bool has_started_momentum(const Object& lent, const Object& borrowed) {
   const CharacterMotion before = decode_motion(lent);
   const CharacterMotion after = decode_motion(borrowed);
@@ -85,16 +86,22 @@ void repeat_motion(Transaction& transaction, const Object& lent, const Object& b
     // The restored route reflects the teleport, and may be a navmesh path from the new position.
     if (is_npc(get_kind(lent)))
       return transaction.set_pose(lent.id, pose, transaction.get_object(lent.id).motion_state);
-    reposition_root(transaction, lent.id, pose);
+    reposition_root(transaction, lent.id, pose, get_packed_body(borrowed.motion_state));
   }
   if (get_kind(lent) == proto::KIND_PLAYER_CHARACTER && has_started_momentum(lent, borrowed)) {
     // The momentum continues the velocity from before the stop.
     if (was_stopped) {
-      Pose pose = transaction.get_object(lent.id).pose;
+      const Object root = transaction.get_object(lent.id);
+      Pose pose = root.pose;
       pose.velocity = lent.pose.velocity;
-      reposition_root(transaction, lent.id, pose);
+      reposition_root(transaction, lent.id, pose, get_packed_body(root.motion_state));
     }
-    start_momentum(transaction, lent.id, get_server_state(*borrowed.data).momentum_mm_per_s());
+    const std::uint32_t speed_mm_per_s = get_server_state(*borrowed.data).momentum_mm_per_s();
+    start_momentum(
+        transaction, lent.id,
+        limit_length(transaction.get_object(lent.id).pose.velocity,
+                     get_step_length(speed_mm_per_s, transaction.get_definition().tick_hz())),
+        speed_mm_per_s);
   }
 }
 

@@ -7,6 +7,7 @@
 #include "game/space/motion.h"
 #include "game/space/route.h"
 #include "game/space/terrain.h"
+#include "game/space/terrain_version.h"
 #include "game/transaction/custom_fields.h"
 #include "game/transaction/objects.h"
 #include "protocol/codec/conversions.h"
@@ -132,6 +133,9 @@ void teleport(Transaction& transaction, const Object& target, const Pose& destin
     reposition_root(transaction, id, pose);
     transaction.record_teleport(id);
   }
+  invalidate_group_reports(transaction, target.id);
+  const ObjectStore& store = transaction.get_store();
+  save_terrain_version(transaction, find_steering(store, store.get(target.id)).root);
 }
 
 void teleport_above_floor(Transaction& transaction, const Object& target, Pose destination) {

@@ -108,7 +108,7 @@ proto::ServerState make_unclaimed_state(const Object& item) {
 }
 
 ObjectId split_stack(Transaction& transaction, ObjectId item, std::int64_t quantity,
-                     ObjectId destination) {
+                     ObjectId destination, bool is_sent) {
   const Object source = transaction.get_object(item);
   require(!source.is_root(), proto::RESULT_WRONG_KIND);
   require(quantity > 0 && quantity < source.data->quantity(), proto::RESULT_MALFORMED);
@@ -124,7 +124,7 @@ ObjectId split_stack(Transaction& transaction, ObjectId item, std::int64_t quant
     data.set_server_state(state.SerializeAsString());
   }
   data.clear_key_claims();
-  const ObjectId id = transaction.create_object(std::move(stack));
+  const ObjectId id = transaction.create_object(std::move(stack), is_sent);
   transaction.transfer_quantity(item, id, quantity);
   return id;
 }
@@ -165,7 +165,7 @@ ObjectId isolate_units(Transaction& transaction, ObjectId item, std::int64_t qua
                        ObjectId holder) {
   require_units(transaction, item, quantity, holder);
   if (quantity == get_unit_count(transaction.get_object(item))) return item;
-  return split_stack(transaction, item, quantity, holder);
+  return split_stack(transaction, item, quantity, holder, /*is_sent=*/true);
 }
 
 void burn_units(Transaction& transaction, ObjectId item, std::int64_t quantity, ObjectId holder) {

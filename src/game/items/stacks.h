@@ -22,8 +22,9 @@ void require_empty_units(const Transaction& transaction, ObjectId item, std::int
 [[nodiscard]] proto::ServerState make_unclaimed_state(const Object& item);
 
 // Moves `quantity` units, fewer than `item` has, to a new stack in `destination`, and returns it.
+// `is_sent` is that of Transaction::create_object.
 ObjectId split_stack(Transaction& transaction, ObjectId item, std::int64_t quantity,
-                     ObjectId destination);
+                     ObjectId destination, bool is_sent = false);
 // Moves as many units as fit between two stacks of equal state, and deletes an emptied `source`.
 void merge_stacks(Transaction& transaction, ObjectId source, ObjectId destination);
 
@@ -32,7 +33,8 @@ void merge_stacks(Transaction& transaction, ObjectId source, ObjectId destinatio
 // `is_exchange` is that of Transaction::move_item.
 ObjectId transfer_units(Transaction& transaction, ObjectId item, std::int64_t quantity,
                         ObjectId source, ObjectId destination, bool is_exchange = false);
-// Returns a stack of exactly `quantity` units in `holder`: `item`, or one split from it.
+// Returns a stack of exactly `quantity` units in `holder`: `item`, or one split from it. The
+// caller must send it.
 ObjectId isolate_units(Transaction& transaction, ObjectId item, std::int64_t quantity,
                        ObjectId holder);
 // Destroys units. The last unit deletes the item with its contents.

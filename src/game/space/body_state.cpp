@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "core/geometry.h"
 #include "core/ids.h"
 #include "game/space/bit_field.h"
 
@@ -31,6 +32,13 @@ void BodyState::end_climb() {
   mode = BodyMode::simulated;
   vertical_speed = std::min(vertical_speed, 0);
   height_margin = 0;
+}
+
+void BodyState::continue_fall() {
+  // At a speed of 0, the next report would get the delay that follows a teleport.
+  constexpr std::int32_t max_vertical_speed = -quanta_per_meter / 10;
+  end_climb();
+  vertical_speed = std::min(vertical_speed, max_vertical_speed);
 }
 
 BodyState decode_body(PackedBody body) {

@@ -31,6 +31,8 @@ struct BodyState {
   void set_max_height(std::int32_t z, std::int32_t max_height);
   // Makes the body simulated, without the rest of its jump.
   void end_climb();
+  // For a body that its group has moved. Unlike after a teleport, it gets no time in the air.
+  void continue_fall();
 };
 
 [[nodiscard]] BodyState decode_body(PackedBody body);

@@ -51,11 +51,14 @@ class BodyStepper {
       follow_reports();
     } else {
       if (is_reported) state_.end_climb();
-      simulate_body(command_.type == velocity ? command_.vector : Vector3{});
+      const Vector3 displacement = command_.type == velocity ? command_.vector : Vector3{};
+      simulate_body(displacement);
+      restore_allowance(displacement);
     }
     if (command_.has_second_begun && state_.violation_delay_s > 0) --state_.violation_delay_s;
     if (state_.violation_delay_s > 0) violation_ = physics::Violation::none;
-    if (violation_ != physics::Violation::none) state_.violation_delay_s = 1;
+    if (violation_ != physics::Violation::none)
+      state_.violation_delay_s = command_.is_first_slot_of_second ? 1 : 2;
     // A push out of a wall may have crossed the bounds.
     const Vector3 displacement =
         terrain_.clip_to_bounds(root_.pose, position_ - root_.pose.position);
@@ -66,12 +69,6 @@ class BodyStepper {
   void simulate_body(Vector3 displacement) {
     const physics::ReportLimits& limits = command_.limits;
     displacement = terrain_.clip_to_bounds(root_.pose, displacement);
-    // Only the unused speed restores the allowance, so alternating the modes gains no distance.
-    const double step_length = to_quanta(limits.max_speed_mps * to_seconds(limits.step_duration));
-    if (command_.type != report) {
-      state_.spent_allowance -=
-          std::max(0.0, step_length - get_distance({}, displacement)) / limits.get_max_allowance();
-    }
     const physics::Body body =
         limits.can_fly || is_bug_planted("body_ignores_gravity")
             ? physics::Body{physics::fly_body(geometry_, position_, displacement)}
@@ -81,6 +78,17 @@ class BodyStepper {
     state_.mode = BodyMode::simulated;
     state_.vertical_speed = body.vertical_speed;
     state_.height_margin = 0;
+  }
+
+  // Only the unused speed restores the allowance, so alternating the modes gains no distance. A
+  // push out of a wall uses speed too.
+  void restore_allowance(Vector3 commanded_displacement) {
+    const physics::ReportLimits& limits = command_.limits;
+    const Vector3 start = root_.pose.position;
+    const double distance = std::max(get_distance({}, commanded_displacement),
+                                     get_distance(start, {position_.x, position_.y, start.z}));
+    const double step_length = to_quanta(limits.max_speed_mps * to_seconds(limits.step_duration));
+    state_.spent_allowance -= std::max(0.0, step_length - distance) / limits.get_max_allowance();
   }
 
   void follow_reports() {
@@ -93,16 +101,16 @@ class BodyStepper {
     const double max_allowance = limits.get_max_allowance();
     tracker.distance_allowance =
         static_cast<std::int32_t>(std::lround(max_allowance * (1 - state_.spent_allowance)));
+    const bool is_vehicle = get_kind(root_) == proto::KIND_PLAYER_VEHICLE;
     if (command_.type == report) {
       state_.mode = BodyMode::reported;
-      violation_ =
-          terrain_.clip_to_bounds(root_.pose, command_.vector) != command_.vector
-              ? physics::Violation::obstructed
-              : physics::validate_report(geometry_, limits, position_ + command_.vector, tracker);
+      violation_ = terrain_.clip_to_bounds(root_.pose, command_.vector) != command_.vector
+                       ? physics::Violation::obstructed
+                       : physics::validate_report(geometry_, limits, position_ + command_.vector,
+                                                  tracker, is_vehicle);
     } else if (command_.has_second_begun) {
       state_.mode = BodyMode::overdue;
     }
-    const bool is_vehicle = get_kind(root_) == proto::KIND_PLAYER_VEHICLE;
     physics::advance_report_state(geometry_, limits,
                                   is_vehicle ? tracker.position - position_ : Vector3{}, tracker);
     position_ = tracker.position;
@@ -143,6 +151,21 @@ BodyStep step_level_body(const ObstacleMap& obstacles, const Object& root,
   step.test_count = geometry.get_test_count();
   step.is_above_door = !triangles.empty() && is_above_door(obstacles, root.pose);
   return step;
+}
+
+bool can_body_pass(const ObstacleMap& obstacles, const Pose& start, Vector3 end) {
+  const Terrain& terrain = obstacles.get_terrain();
+  const level::LoadedLevel* level = terrain.find_level(start.instance);
+  if (level == nullptr || level->collision == nullptr) return false;
+  const std::vector<level::Triangle> triangles = collect_box_triangles(
+      obstacles, start,
+      static_cast<std::int32_t>(get_distance(start.position, end)) + quanta_per_meter);
+  // One action may detach hundreds of riders, beside a dense mesh.
+  constexpr std::size_t max_test_count = 5'000;
+  const physics::LocalGeometry geometry(*level->collision, terrain.get_floor_height(start.instance),
+                                        triangles, max_test_count);
+  return physics::is_segment_free(geometry, start.position, end) &&
+         !geometry.has_exceeded_test_count();
 }
 
 }  // namespace nimbara::game

@@ -19,15 +19,16 @@ struct BodyCommand {
   Vector3 vector;
   bool is_jump = false;
   physics::ReportLimits limits;
-  bool has_second_begun = false;          // On the world clock, since the previous step.
+  bool has_second_begun = false;  // On the world clock, since the previous step.
+  bool is_first_slot_of_second = false;
   std::size_t max_test_count = SIZE_MAX;  // The limit of the step's cost, as in LocalGeometry.
 };
 
 struct BodyStep {
   Vector3 displacement;
   PackedBody body{};
-  // The violation of a refused report, at most once in each second, and not for 1 to 2 s after a
-  // teleport.
+  // The violation of a refused report, not within 1 s of the previous one, and not for 1 to 2 s
+  // after a teleport.
   physics::Violation violation = physics::Violation::none;
   bool is_above_door = false;  // So it may lose its ground at any time.
   std::size_t test_count = 0;  // Above BodyCommand::max_test_count, the step has changed nothing.
@@ -36,5 +37,9 @@ struct BodyStep {
 // Requires that the instance of `root` has a level. While that is not loaded, nothing moves.
 [[nodiscard]] BodyStep step_level_body(const ObstacleMap& obstacles, const Object& root,
                                        const BodyCommand& command);
+
+// Returns whether a body can move straight from `start` to `end` past the instance's level, the
+// buildings and the closed doors.
+[[nodiscard]] bool can_body_pass(const ObstacleMap& obstacles, const Pose& start, Vector3 end);
 
 }  // namespace nimbara::game

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "core/limits.h"
 #include "game/space/bit_field.h"
+#include "game/space/speed_limit.h"
 #include "game/space/terrain.h"
 #include "game/transaction/objects.h"
 
@@ -20,25 +22,11 @@ constexpr BitField z_field{42, 21};
 static_assert(move_timeout_step_count <= age_field.get_max_value());
 static_assert(input_timeout / 1s < silence_field.get_max_value());
 
-void set_root_pose(Transaction& transaction, ObjectId id, const Pose& pose,
-                   std::int32_t vertical_speed) {
-  const Object root = transaction.get_object(id);
-  // The reports in flight name the former location.
-  const PackedBody body =
-      find_level_definition(transaction.get_definition(), pose.instance) != nullptr
-          ? encode_body({.vertical_speed = vertical_speed, .violation_delay_s = 2})
-          : PackedBody{};
-  if (get_kind(root) == proto::KIND_PLAYER_VEHICLE)
-    return transaction.set_pose(id, pose, encode_body_motion(body));
-  if (get_kind(root) != proto::KIND_PLAYER_CHARACTER) {
-    if (pose.instance != root.pose.instance || pose.position != root.pose.position)
-      leave_navmesh_path(transaction, id);
-    return transaction.set_pose(id, pose, root.motion_state);
-  }
-  CharacterMotion motion = decode_motion(root);
-  if (motion.is_report) motion.vector = {};
-  motion.body = body;
-  transaction.set_pose(id, pose, encode_motion(motion, pose));
+// The reports in flight name the former location.
+constexpr std::uint32_t reposition_violation_delay_s = 2;
+
+BodyState get_body_state(const Object& root) {
+  return decode_body(get_packed_body(root.motion_state));
 }
 
 }  // namespace
@@ -86,17 +74,64 @@ void leave_navmesh_path(Transaction& transaction, ObjectId id) {
 }
 
 void reposition_root(Transaction& transaction, ObjectId id, const Pose& pose) {
-  set_root_pose(transaction, id, pose, /*vertical_speed=*/0);
+  reposition_root(transaction, id, pose,
+                  encode_body({.violation_delay_s = reposition_violation_delay_s}));
+}
+
+void reposition_root(Transaction& transaction, ObjectId id, const Pose& pose, PackedBody body) {
+  const Object root = transaction.get_object(id);
+  if (find_level_definition(transaction.get_definition(), pose.instance) == nullptr) body = {};
+  if (get_kind(root) == proto::KIND_PLAYER_VEHICLE)
+    return transaction.set_pose(id, pose, encode_body_motion(body));
+  if (get_kind(root) != proto::KIND_PLAYER_CHARACTER) {
+    if (pose.instance != root.pose.instance || pose.position != root.pose.position)
+      leave_navmesh_path(transaction, id);
+    return transaction.set_pose(id, pose, root.motion_state);
+  }
+  CharacterMotion motion = decode_motion(root);
+  if (motion.is_report) motion.vector = {};
+  motion.body = body;
+  transaction.set_pose(id, pose, encode_motion(motion, pose));
 }
 
 void pull_root(Transaction& transaction, ObjectId id, const Pose& pose) {
-  // At a speed of 0, the next report would get the delay that follows a teleport.
-  constexpr std::int32_t max_vertical_speed = -quanta_per_meter / 10;
-  const BodyState body = decode_body(get_packed_body(transaction.get_object(id).motion_state));
-  set_root_pose(transaction, id, pose, std::min(body.vertical_speed, max_vertical_speed));
+  BodyState body = get_body_state(transaction.get_object(id));
+  body.continue_fall();
+  body.violation_delay_s = reposition_violation_delay_s;
+  reposition_root(transaction, id, pose, encode_body(body));
 }
 
-void start_momentum(Transaction& transaction, ObjectId character, std::uint32_t speed_mm_per_s) {
+void inherit_body_state(Transaction& transaction, ObjectId id, const Object& carrier) {
+  const Object root = transaction.get_object(id);
+  if (get_kind(root) != proto::KIND_PLAYER_CHARACTER &&
+      get_kind(root) != proto::KIND_PLAYER_VEHICLE)
+    return;
+  const BodyState carrier_body = get_body_state(carrier);
+  BodyState body = get_body_state(root);
+  body.spent_allowance = std::max(body.spent_allowance, carrier_body.spent_allowance);
+  if (carrier_body.vertical_speed < 0) {
+    body.continue_fall();
+    body.vertical_speed = std::min(body.vertical_speed, carrier_body.vertical_speed);
+  }
+  if (encode_body(body) != get_packed_body(root.motion_state))
+    reposition_root(transaction, id, root.pose, encode_body(body));
+}
+
+void invalidate_reports(Transaction& transaction, ObjectId character) {
+  proto::ControllerState state = get_controller_state(*transaction.get_object(character).data);
+  // A count of one byte never outgrows the space that its first value has found. No report is in
+  // flight for that many changes.
+  constexpr std::uint32_t max_count = 127;
+  state.set_reposition_count(state.reposition_count() % max_count + 1);
+  // Custom fields may have filled the section, which must not prevent a teleport.
+  if (state.ByteSizeLong() > max_state_section_byte_count) return;
+  proto::Operation::Update update;
+  update.set_controller_state(state.SerializeAsString());
+  transaction.rearrange_state(character, std::move(update));
+}
+
+void start_momentum(Transaction& transaction, ObjectId character, Vector3 velocity,
+                    std::uint32_t speed_mm_per_s) {
   const Object object = transaction.get_object(character);
   proto::ServerState state = get_server_state(*object.data);
   state.set_momentum_mm_per_s(speed_mm_per_s);
@@ -106,9 +141,12 @@ void start_momentum(Transaction& transaction, ObjectId character, std::uint32_t 
   const auto step_count =
       static_cast<std::uint32_t>(momentum_duration * transaction.get_definition().tick_hz() / 1s);
   const CharacterMotion motion{
-      .vector = object.pose.velocity,
+      .vector = velocity,
       .move_age = move_timeout_step_count - std::min(step_count + 1, move_timeout_step_count),
-      .momentum_step_count = speed_mm_per_s > max_walking_speed_mm_per_s ? step_count : 0,
+      .momentum_step_count =
+          speed_mm_per_s > get_speed_limit(transaction.get_content(), object).max_speed_mm_per_s
+              ? step_count
+              : 0,
       .silent_second_count = decode_motion(object).silent_second_count,
       .body = get_packed_body(object.motion_state)};
   transaction.set_pose(character, object.pose, encode_motion(motion, object.pose));

@@ -36,10 +36,19 @@ void leave_navmesh_path(Transaction& transaction, ObjectId id);
 // Sets the pose of a root. A character keeps its commanded velocity, and forgets a pose report and
 // a fall. An NPC whose position or instance changes leaves its navmesh path.
 void reposition_root(Transaction& transaction, ObjectId id, const Pose& pose);
-// Like reposition_root, for an action that players can repeat at will. The root keeps its fall.
+// Likewise, but on a level the root gets the state `body`.
+void reposition_root(Transaction& transaction, ObjectId id, const Pose& pose, PackedBody body);
+// Like reposition_root, for an action that players can repeat at will. The root keeps its fall, and
+// the speed allowance that it has spent.
 void pull_root(Transaction& transaction, ObjectId id, const Pose& pose);
-// The character keeps its velocity until its next move, and may move at `speed_mm_per_s`, both for
-// momentum_duration of game time.
-void start_momentum(Transaction& transaction, ObjectId character, std::uint32_t speed_mm_per_s);
+// Call it when root `id` starts to steer instead of `carrier`. It gets no more speed allowance and
+// no slower fall than that has, so they gain nothing by steering in turn.
+void inherit_body_state(Transaction& transaction, ObjectId id, const Object& carrier);
+// Makes the owner ignore the pose reports that the character's game has made so far.
+void invalidate_reports(Transaction& transaction, ObjectId character);
+// The character moves by `velocity` in each step until its next move, and may move at
+// `speed_mm_per_s`, both for momentum_duration of game time.
+void start_momentum(Transaction& transaction, ObjectId character, Vector3 velocity,
+                    std::uint32_t speed_mm_per_s);
 
 }  // namespace nimbara::game

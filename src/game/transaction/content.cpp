@@ -29,7 +29,8 @@ proto::Content parse_content(const std::string& bytes) {
 
 }  // namespace
 
-Content::Content(proto::Content message) : message_(std::move(message)) {
+Content::Content(proto::Content message)
+    : message_(std::move(message)), has_weapons_(message_.has_weapons()) {
   sort_by_name(*message_.mutable_types());
   for (proto::TypeDefinition& type : *message_.mutable_types()) {
     sort_by_name(*type.mutable_fields());

@@ -26,7 +26,7 @@ class Content {
   [[nodiscard]] bool has_recent_transfers() const { return has_recent_transfers_; }
   // Returns whether any type has a max_speed_mm_per_s or can_fly.
   [[nodiscard]] bool has_movement_limits() const { return has_movement_limits_; }
-  // Returns whether any type has a weapon_damage.
+  // Returns whether a type or a placement has, or has had, a weapon_damage.
   [[nodiscard]] bool has_weapons() const { return has_weapons_; }
 
  private:

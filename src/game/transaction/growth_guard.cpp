@@ -88,7 +88,8 @@ bool GrowthGuard::admit_operation(const Operation& operation, bool is_in_action)
       if (is_returning_goods_) return true;
       const proto::Object& object = operation.create().object();
       return !is_state_full() &&
-             reserve_bytes(ObjectId{object.holder()}, estimate_byte_count(object.data()));
+             (operation.create().is_sent() ||
+              reserve_bytes(ObjectId{object.holder()}, estimate_byte_count(object.data())));
     }
     case Operation::kUpdate:
       return admit_update(operation.update(), is_in_action) ||

@@ -28,11 +28,12 @@ Object Transaction::get_object(ObjectId id) const {
   return *object;
 }
 
-ObjectId Transaction::create_object(proto::Object object) {
+ObjectId Transaction::create_object(proto::Object object, bool is_sent) {
   const ObjectId id = get_next_id();
   object.set_id(to_number(id));
   proto::Operation operation;
   *operation.mutable_create()->mutable_object() = std::move(object);
+  operation.mutable_create()->set_is_sent(is_sent);
   apply_operation(std::move(operation));
   return id;
 }

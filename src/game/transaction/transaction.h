@@ -142,8 +142,9 @@ class Transaction {
     return incapacitations_;
   }
 
-  // Assigns a new id to `object` and returns it.
-  ObjectId create_object(proto::Object object);
+  // Assigns a new id to `object` and returns it. With `is_sent` it needs no room in its holder, and
+  // the caller must send it.
+  ObjectId create_object(proto::Object object, bool is_sent = false);
   void delete_with_contents(ObjectId id);
   // Rules call it through game/motion.h, which derives `motion_state`.
   void set_pose(ObjectId id, const Pose& pose, MotionState motion_state);

@@ -42,6 +42,8 @@ std::optional<std::string> InputQueue::add_move(const proto::ToGateway::Move& mo
   move_.clear_position();
   if (move.has_position()) *move_.mutable_position() = to_proto(from_proto(move.position()));
   move_.set_instance(move.instance());
+  move_.clear_reposition_count();
+  if (move.has_reposition_count()) move_.set_reposition_count(move.reposition_count());
   move_.set_jump_sequence(std::min(move.jump_sequence(), move.sequence()));
   // Later moves repeat it, because one of them may supersede this one before it is saved.
   if (move.has_posture()) *move_.mutable_posture() = to_proto(from_proto(move.posture()));

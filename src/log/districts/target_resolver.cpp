@@ -325,6 +325,7 @@ void TargetResolver::send_reply(const proto::TargetQuery& query, proto::TargetRe
   if (target != nullptr) {
     reply.set_kind(target->data->kind());
     reply.set_is_lent(target->is_lent());
+    reply.set_is_hidden(target->layers == 0);
     if (status == proto::TargetReply::STATUS_OUT_OF_RANGE &&
         query.actor().shard() != authority_.get_metadata().definition->shard()) {
       *reply.mutable_target_pose() = to_proto(target->pose);

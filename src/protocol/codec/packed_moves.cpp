@@ -7,9 +7,9 @@
 namespace nimbara {
 namespace {
 
-// Four varints have 64 bits, and nine have at most 34.
+// Four varints have 64 bits, and ten have at most 34.
 constexpr std::size_t max_move_byte_count =
-    4 * max_varint_byte_count + 9 * (max_varint_byte_count / 2) + max_packed_posture_byte_count;
+    4 * max_varint_byte_count + 10 * (max_varint_byte_count / 2) + max_packed_posture_byte_count;
 constexpr std::uint64_t jump_flag = std::uint64_t{1} << 33U;
 
 char* write_vector(const proto::Vector3& vector, char* output) {
@@ -40,6 +40,8 @@ void append_packed_move(ObjectId character, std::uint64_t login_epoch,
   if (move.jump_sequence() != 0) end = write_varint(move.jump_sequence(), end);
   if (move.has_posture()) end = write_posture(from_proto(move.posture()), end);
   if (move.has_position()) end = write_vector(move.position(), write_varint(move.instance(), end));
+  if (move.has_position() && move.has_reposition_count())
+    end = write_varint(move.reposition_count(), end);
   *byte_count = static_cast<char>(end - byte_count - 1);
   moves.append(buffer.data(), end);
 }
@@ -62,6 +64,8 @@ void visit_inputs(proto::Inputs inputs, const std::function<void(proto::Input&)>
       move.set_instance(static_cast<std::uint32_t>(reader.read_varint()));
       read_vector(reader, *move.mutable_position());
     }
+    if (reader.get_remaining_byte_count() > 0)
+      move.set_reposition_count(static_cast<std::uint32_t>(reader.read_varint()));
     if (!reader.has_failed()) visit(input);
   }
   for (proto::Input& input : *inputs.mutable_inputs()) visit(input);

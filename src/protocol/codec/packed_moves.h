@@ -4,7 +4,7 @@
 //   login_epoch, sequence, has_jump << 33 | heading << 1 | has_posture, velocity x, y, z (zigzag),
 //   jump_sequence, if any,
 //   the posture of protocol/codec/posture.h, if any,
-//   and for a pose report: instance, position x, y, z (zigzag).
+//   and for a pose report: instance, position x, y, z (zigzag), and reposition_count, if any.
 #pragma once
 
 #include <functional>

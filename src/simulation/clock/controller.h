@@ -17,6 +17,7 @@ struct Controller {
 
   // Copies of saved state.
   std::uint32_t momentum_mm_per_s = 0;
+  std::uint32_t reposition_count = 0;
   bool is_restrained = false;                          // Frozen or incapacitated.
   Duration offer_expiry_world_time = Duration::max();  // The earliest.
 
@@ -27,6 +28,9 @@ struct Controller {
   bool has_applied_action = false;  // In this partition.
   // While it is positive, the leader may not know the character's position after a teleport.
   std::uint32_t reposition_step_count = 0;
+  // The steps with a new move for which a refused report is no violation, because the servers have
+  // not taken the character's moves for a while.
+  std::uint32_t excused_move_count = 0;
   Instant last_input_time;  // Delays dormancy, and the input timeout of a suspended group.
 
   void mark_input(Instant now) {

@@ -22,6 +22,7 @@ bool AttackQueue::defer_message(const proto::Message& message) {
   }
   const Object& target = writer_.get_store().get(ObjectId{message.target()});
   if (!change.has_origin() || message.is_returned()) return false;
+  writer_.get_pose_history().start_recording();
   const game::Shot shot =
       game::trace_shot(change, target, writer_.get_pose_history().get_path(target),
                        context_.definition, /*obstacles=*/nullptr);

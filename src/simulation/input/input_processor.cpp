@@ -8,6 +8,7 @@
 #include "game/actions/trade.h"
 #include "game/space/motion.h"
 #include "game/transaction/objects.h"
+#include "protocol/codec/packed_moves.h"
 
 namespace nimbara::simulation {
 namespace {
@@ -16,12 +17,30 @@ namespace {
 constexpr Duration dormancy_delay = 2s;
 // A login waits this long for a loan, so that its handlers can normally run at once.
 constexpr Duration max_login_deferral = 1s;
+// The allowance of a pose report covers a stall up to this long.
+constexpr Duration max_report_jitter = 250ms;
 
 void copy_saved_state(const Object& character, Controller& controller) {
   controller.momentum_mm_per_s = game::get_server_state(*character.data).momentum_mm_per_s();
+  controller.reposition_count = game::get_controller_state(*character.data).reposition_count();
   controller.offer_expiry_world_time = game::find_offer_expiry(character);
   controller.is_restrained =
       game::find_restraint(game::get_public_state(*character.data)) != proto::RESULT_OK;
+}
+
+// The report names a former pose, so it only stops the character.
+void discard_report(proto::Input::Move& move) {
+  move.clear_position();
+  move.clear_velocity_mm_per_s();
+  move.set_heading(unchanged_heading);
+}
+
+void discard_outdated_report(Controller& controller) {
+  if (!controller.unapplied_move) return;
+  proto::Input::Move& move = *controller.unapplied_move->mutable_move();
+  if (move.has_position() && move.has_reposition_count() &&
+      move.reposition_count() != controller.reposition_count)
+    discard_report(move);
 }
 
 }  // namespace
@@ -29,6 +48,7 @@ void copy_saved_state(const Object& character, Controller& controller) {
 void InputProcessor::adopt_character(const Object& character) {
   Controller& controller = controllers_[character.id];
   controller.last_input_time = context_.environment.get_time();
+  if (character.layers != 0) controller.excused_move_count = context_.definition.tick_hz();
   copy_saved_state(character, controller);
 }
 
@@ -39,13 +59,11 @@ void InputProcessor::refresh_character(const Object& character, bool is_repositi
   // A staff command can end a login.
   if (character.data->input().login_nonce() == 0) discard_inputs(character.id, controller);
   copy_saved_state(character, controller);
+  discard_outdated_report(controller);
   if (!is_repositioned) return;
   controller.mark_repositioned();
-  if (controller.unapplied_move && controller.unapplied_move->move().has_position()) {
-    // The report names the former location, so it only stops the character.
-    controller.unapplied_move->mutable_move()->clear_position();
-    controller.unapplied_move->mutable_move()->clear_velocity_mm_per_s();
-  }
+  if (controller.unapplied_move && controller.unapplied_move->move().has_position())
+    discard_report(*controller.unapplied_move->mutable_move());
 }
 
 void InputProcessor::release_character(ObjectId id) {
@@ -139,10 +157,13 @@ std::vector<ObjectId> InputProcessor::expire_characters(
 
 // As in CharacterMotion::silent_second_count, a stall counts as at most one second.
 void InputProcessor::discount_stall(Duration duration) {
-  if (duration <= 1s) return;
+  if (duration <= std::max<Duration>(context_.step_duration, max_report_jitter)) return;
   const Instant now = context_.environment.get_time();
-  for (auto& [id, controller] : controllers_)
-    controller.last_input_time = std::min(now, controller.last_input_time + duration - 1s);
+  for (auto& [id, controller] : controllers_) {
+    controller.excused_move_count = context_.definition.tick_hz();
+    if (duration > 1s)
+      controller.last_input_time = std::min(now, controller.last_input_time + duration - 1s);
+  }
 }
 
 // After a change, the unapplied inputs belong to a fenced login.
@@ -192,7 +213,9 @@ void InputProcessor::accept_move(const Object& character, Controller& controller
   const std::uint64_t latest_sequence = controller.unapplied_move
                                             ? controller.unapplied_move->move().sequence()
                                             : character.last_move_sequence;
-  if (input.move().sequence() >= latest_sequence) controller.unapplied_move = std::move(input);
+  if (input.move().sequence() < latest_sequence) return;
+  controller.unapplied_move = std::move(input);
+  discard_outdated_report(controller);
 }
 
 }  // namespace nimbara::simulation

@@ -230,7 +230,8 @@ bool InputProcessor::resolve_parties(ObjectId id, const Controller& controller,
   const auto party = std::ranges::find_if(
       parsed.parties, [&](ObjectId other) { return is_party_missing(id, parsed, other); });
   if (parsed.refusal != proto::RESULT_OK || party == parsed.parties.end()) return true;
-  if (parsed.reach == game::Reach::remote && prefetcher_.is_known_character(id, *party)) {
+  if (parsed.reach == game::Reach::remote &&
+      prefetcher_.is_known_character(id, *party, /*must_be_online=*/parsed.action.has_attack())) {
     parsed.remote_kind = proto::KIND_PLAYER_CHARACTER;
     return true;
   }
@@ -295,6 +296,7 @@ bool InputProcessor::apply_reply(const proto::TargetReply& reply, TargetWait& wa
                                  game::ParsedAction& parsed) const {
   if (reply.status() == proto::TargetReply::STATUS_FOUND) {
     parsed.remote_kind = game::to_kind(reply.kind());
+    parsed.is_remote_hidden = reply.is_hidden();
     return parsed.reach == game::Reach::remote &&
            is_existence_certain(parsed.remote_kind, reply.is_lent());
   }

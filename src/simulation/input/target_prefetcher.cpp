@@ -41,15 +41,18 @@ bool TargetPrefetcher::handle_target_reply(const proto::TargetReply& reply) {
                         [](const auto& pair) { return pair.second.message.request_number(); });
   if (request == backlog.requests.end()) return false;
   if (reply.kind() == proto::KIND_PLAYER_CHARACTER)
-    backlog.character_ids.insert(request->first.first);
+    backlog.characters[request->first.first] = reply.is_hidden();
   backlog.finished_requests.insert(request->first);
   backlog.requests.erase(request);
   return true;
 }
 
-bool TargetPrefetcher::is_known_character(ObjectId actor, ObjectId target) const {
+bool TargetPrefetcher::is_known_character(ObjectId actor, ObjectId target,
+                                          bool must_be_online) const {
   const auto entry = backlogs_.find(actor);
-  return entry != backlogs_.end() && entry->second.character_ids.contains(target);
+  if (entry == backlogs_.end()) return false;
+  const auto character = entry->second.characters.find(target);
+  return character != entry->second.characters.end() && !(must_be_online && character->second);
 }
 
 bool TargetPrefetcher::keeps_loan(const LoanTable::Entry& loan, Instant now) const {
@@ -84,7 +87,8 @@ void TargetPrefetcher::poll() {
                   [&](const auto& pair) { return !parties.contains(pair.first.first); });
     std::erase_if(backlog.finished_requests,
                   [&](const RequestKey& key) { return !parties.contains(key.first); });
-    std::erase_if(backlog.character_ids, [&](ObjectId id) { return !parties.contains(id); });
+    std::erase_if(backlog.characters,
+                  [&](const auto& pair) { return !parties.contains(pair.first); });
   }
 }
 

@@ -24,8 +24,9 @@ class TargetPrefetcher {
 
   // Returns false for the answer to another request.
   bool handle_target_reply(const proto::TargetReply& reply);
-  // Characters are never deleted, so such an answer stays valid.
-  [[nodiscard]] bool is_known_character(ObjectId actor, ObjectId target) const;
+  // Characters are never deleted, so such an answer stays valid. With `must_be_online`, the
+  // target also was online when it was given.
+  [[nodiscard]] bool is_known_character(ObjectId actor, ObjectId target, bool must_be_online) const;
   // Returns whether `loan` stays for a queued action of its borrower.
   [[nodiscard]] bool keeps_loan(const LoanTable::Entry& loan, Instant now) const;
 
@@ -52,7 +53,7 @@ class TargetPrefetcher {
     std::map<RequestKey, Request> requests;
     // These are repeated only after an action of the actor has used their target.
     std::set<RequestKey> finished_requests;
-    std::set<ObjectId> character_ids;
+    std::map<ObjectId, bool> characters;  // The value is TargetReply.is_hidden.
   };
 
   void predict_parties(ObjectId actor, Backlog& backlog);

@@ -8,6 +8,7 @@
 #include "game/actions/presence_queue.h"
 #include "game/space/raycast.h"
 #include "game/space/speed.h"
+#include "game/space/terrain_version.h"
 #include "game/transaction/objects.h"
 #include "protocol/codec/conversions.h"
 #include "protocol/codec/packed_moves.h"
@@ -18,9 +19,6 @@ namespace nimbara::simulation {
 namespace {
 
 constexpr std::size_t prefetch_distance = 32;
-// A player may come from a district that has a deeper level already. This is as long as a shard
-// needs to copy the largest levels.
-constexpr std::uint64_t lift_delay_s = 64;
 
 // A report only chooses the direction of each step, so no rate of reports gains speed. One from
 // before a teleport is too far away, and stops the character.
@@ -69,22 +67,12 @@ void MovementSystem::adopt_root(const Object& root, Slot covered_slot, bool is_a
   get_state(root) = {.is_advanced = is_advanced, .covered_slot = covered_slot};
   for (IndexSet* indexes : {&npcs_, &late_npcs_}) indexes->erase_index(store_.get_index(root));
   require_terrain(root);
-  if (game::get_kind(root) == proto::KIND_PLAYER_CHARACTER && !game::is_logged_out(root) &&
-      get_floor_depth(root) > 0) {
-    earliest_lift_slots_[root.id] =
-        Slot{to_number(context_.get_current_slot()) + lift_delay_s * context_.definition.tick_hz()};
-  }
   refresh_root(root);
 }
 
 void MovementSystem::require_terrain(const Object& root) {
-  std::uint64_t version = context_.definition.version();
-  const proto::Kind kind = game::get_kind(root);
-  if (kind == proto::KIND_PLAYER_VEHICLE || game::is_npc(kind)) {
-    // A placement can reach its district before its definition does.
-    const proto::ScriptState state = game::get_server_state(*root.data).script();
-    if (!state.is_initialized()) version = std::max(version, state.definition_version());
-  }
+  const std::uint64_t version = game::get_required_terrain_version(context_.definition, root);
+  awaited_terrain_versions_.erase(root.id);
   if (version > context_.terrain_version) awaited_terrain_versions_[root.id] = version;
 }
 
@@ -97,7 +85,7 @@ void MovementSystem::refresh_root(const Object& root) {
                                game::has_full_presence_queue(root);
   const proto::Kind kind = game::get_kind(root);
   if (game::is_npc(kind)) {
-    get_state(root).is_stopped |= game::get_health(public_state) == 0;
+    get_state(root).is_wrecked = game::get_health(public_state) == 0;
     add_npc(root);
   } else if ((kind != proto::KIND_PLAYER_CHARACTER && root.pose.velocity != Vector3{}) ||
              (kind == proto::KIND_PLAYER_VEHICLE &&
@@ -111,7 +99,6 @@ void MovementSystem::release_root(ObjectId id) {
   writer_.get_pose_history().release_root(id);
   suspended_ids_.erase(id);
   awaited_terrain_versions_.erase(id);
-  earliest_lift_slots_.erase(id);
 }
 
 std::map<Slot, std::vector<ObjectId>> MovementSystem::take_resumed_roots() {
@@ -146,6 +133,7 @@ void MovementSystem::step_early(Slot slot) {
 void MovementSystem::step_all(Slot previous_slot, Slot slot) {
   start_pass(proto::BATCH_STEP, slot);
   start_step(previous_slot, slot);
+  writer_.get_pose_history().record_step(slot);
   step_npcs(early_slot_ ? late_npcs_ : npcs_, slot, std::nullopt);
   early_slot_.reset();
   for (auto& [id, controller] : controllers_) {
@@ -191,9 +179,7 @@ void MovementSystem::start_pass(proto::BatchType type, Slot slot) {
   // The types' limits take effect later than the terrain, with the scripts.
   const std::uint64_t version =
       context_.terrain_version + context_.scripts.get_definition_version();
-  const std::uint64_t former_version = std::exchange(definition_version_, version);
-  if (former_version == version) return;
-  if (former_version != 0) earliest_lift_slots_.clear();
+  if (std::exchange(definition_version_, version) == version) return;
   std::erase_if(awaited_terrain_versions_,
                 [&](const auto& entry) { return entry.second <= context_.terrain_version; });
   for (RootState& state : states_) state.discard_plan();
@@ -302,7 +288,8 @@ bool MovementSystem::step_group(const Object& member, Slot slot) {
     return false;
   }
 
-  if (motion->body_step && motion->body_step->violation != physics::Violation::none) {
+  if (motion->body_step && motion->body_step->violation != physics::Violation::none &&
+      controllers_.at(steering.driver).excused_move_count == 0) {
     report_violation(
         context_, writer_, steering.driver, motion->body_step->violation,
         controllers_.at(steering.driver).unapplied_move.value_or(proto::Input{}).move());
@@ -346,7 +333,8 @@ game::CharacterMotion MovementSystem::get_motion(const Object& character,
 }
 
 std::optional<MovementSystem::Motion> MovementSystem::steer_group(const game::Steering& steering) {
-  if (std::ranges::any_of(members_, [&](ObjectId id) {
+  const Object& root = store_.get(steering.root);
+  if (get_state(root).is_wrecked || std::ranges::any_of(members_, [&](ObjectId id) {
         return get_state(store_.get(id)).is_stopped || writer_.get_joining_ids().contains(id);
       })) {
     return Motion{.has_route_ended = members_.size() == 1};
@@ -355,11 +343,8 @@ std::optional<MovementSystem::Motion> MovementSystem::steer_group(const game::St
                           [&](ObjectId id) { return awaited_terrain_versions_.contains(id); })) {
     return Motion{};
   }
-  const Object& root = store_.get(steering.root);
   if (const std::int32_t depth = get_floor_depth(root); depth > 0) {
     driverless_ids_.push_back(root.id);  // For the row that stops it.
-    const auto arrival = earliest_lift_slots_.find(steering.driver);
-    if (arrival != earliest_lift_slots_.end() && slot_ < arrival->second) return Motion{};
     return Motion{.displacement = {0, 0, depth}};
   }
   return game::is_npc(game::get_kind(root)) ? steer_by_route(steering.root)
@@ -377,17 +362,15 @@ std::int32_t MovementSystem::get_floor_depth(const Object& steering_root) const 
 std::optional<MovementSystem::Motion> MovementSystem::steer_by_command(
     const game::Steering& steering) {
   const Object& root = store_.get(steering.root);
-  SpeedLimit limit = get_speed_limit(root);
+  game::SpeedLimit limit = game::get_speed_limit(context_.content, root);
   Motion motion;
   if (const auto entry = controllers_.find(steering.driver);
       entry != controllers_.end() && !entry->second.is_restrained) {
     const Controller& controller = entry->second;
     const bool is_walking = steering.root == steering.driver;
     motion.driver_command = get_motion(is_walking ? root : store_.get(steering.driver), controller);
-    if (is_walking && motion.driver_command->momentum_step_count > 0) {
-      limit.max_speed_mm_per_s = std::clamp(controller.momentum_mm_per_s, limit.max_speed_mm_per_s,
-                                            game::max_driving_speed_mm_per_s);
-    }
+    if (is_walking && motion.driver_command->momentum_step_count > 0)
+      limit.add_momentum(controller.momentum_mm_per_s);
     if (const auto& input = controller.unapplied_move;
         input && input->move().heading() != unchanged_heading) {
       motion.heading = input->move().heading();
@@ -398,22 +381,8 @@ std::optional<MovementSystem::Motion> MovementSystem::steer_by_command(
   return has_body ? steer_on_level(steering, motion, limit) : steer_among_boxes(motion, limit);
 }
 
-MovementSystem::SpeedLimit MovementSystem::get_speed_limit(const Object& root) const {
-  const bool is_vehicle = game::get_kind(root) != proto::KIND_PLAYER_CHARACTER;
-  SpeedLimit limit{is_vehicle ? game::max_driving_speed_mm_per_s
-                              : game::max_walking_speed_mm_per_s};
-  if (!context_.content.has_movement_limits()) return limit;
-  const proto::TypeDefinition* type = context_.content.find_type(root);
-  if (type == nullptr) return limit;
-  if (type->max_speed_mm_per_s() != 0)
-    limit.max_speed_mm_per_s =
-        std::min(type->max_speed_mm_per_s(), game::max_driving_speed_mm_per_s);
-  limit.can_fly = type->can_fly();
-  return limit;
-}
-
 std::optional<MovementSystem::Motion> MovementSystem::steer_among_boxes(Motion motion,
-                                                                        SpeedLimit limit) {
+                                                                        game::SpeedLimit limit) {
   if (!motion.driver_command) return motion;
   const std::uint32_t tick_hz = context_.definition.tick_hz();
   Vector3 vector = motion.driver_command->vector;
@@ -436,7 +405,7 @@ std::optional<MovementSystem::Motion> MovementSystem::steer_among_boxes(Motion m
 
 std::optional<MovementSystem::Motion> MovementSystem::steer_on_level(const game::Steering& steering,
                                                                      Motion motion,
-                                                                     SpeedLimit limit) {
+                                                                     game::SpeedLimit limit) {
   using enum game::BodyCommand::Type;
   const Object& root = store_.get(steering.root);
   game::BodyCommand command;
@@ -450,6 +419,7 @@ std::optional<MovementSystem::Motion> MovementSystem::steer_on_level(const game:
   command.limits = {limit.max_speed_mm_per_s / 1'000.0, context_.step_duration,
                     limit.can_fly && motion.driver_command};
   command.has_second_begun = has_second_begun_;
+  command.is_first_slot_of_second = to_number(slot_) % context_.definition.tick_hz() == 0;
   if (command.type == velocity) {
     if (!limit.can_fly) command.vector.z = 0;
     command.vector = clip_to_area(command.vector);
@@ -469,8 +439,10 @@ std::optional<MovementSystem::Motion> MovementSystem::steer_on_level(const game:
   motion.displacement = step.displacement;
   motion.body_step = step;
   const bool is_complete = geometry_budget_.record_step(root.id, step.test_count);
-  motion.is_resting = is_complete && command.type == none && step.displacement == Vector3{} &&
-                      !step.is_above_door && step.body == game::PackedBody{} &&
+  // A body that hovers falls when it loses its driver.
+  motion.is_resting = is_complete && command.type == none && !command.limits.can_fly &&
+                      step.displacement == Vector3{} && !step.is_above_door &&
+                      step.body == game::PackedBody{} &&
                       game::get_packed_body(root.motion_state) == game::PackedBody{};
   return motion;
 }
@@ -559,11 +531,12 @@ void MovementSystem::move_character(Object& character, Controller& controller, c
   } else if (command.body != game::PackedBody{}) {
     // It can't continue an earlier jump from where the group has taken it.
     game::BodyState body = game::decode_body(command.body);
-    body.end_climb();
+    body.continue_fall();
     command.body = game::encode_body(body);
   }
   // move_age stays 0 while each step has a new move.
   if (!move) ++command.move_age;
+  if (move && controller.excused_move_count > 0) --controller.excused_move_count;
   if (command.move_age + 1 >= game::move_timeout_step_count) command.vector = {};
   if (command.momentum_step_count > 0) --command.momentum_step_count;
   save_motion(character, controller, command);

@@ -7,6 +7,7 @@
 #include "game/space/level_body.h"
 #include "game/space/motion.h"
 #include "game/space/route.h"
+#include "game/space/speed_limit.h"
 #include "game/transaction/constants.h"
 #include "protocol/codec/step_encoder.h"
 #include "simulation/handoff/handoff_planner.h"
@@ -56,6 +57,7 @@ class MovementSystem {
     std::uint32_t leg_step_count = 0;
     bool is_weaving = false;      // A free NPC whose element of courses_ matches its route.
     bool is_stopped = false;      // Frozen, or stopped by a loan or a full presence queue.
+    bool is_wrecked = false;      // An NPC without health, which others can still move.
     bool is_advanced = false;     // From adopt_root until it has omitted that step.
     bool is_resting = false;      // On a level, a step without a command changes nothing.
     std::uint64_t last_pass = 0;  // The latest call of step_all or step_roots that visited it.
@@ -68,10 +70,6 @@ class MovementSystem {
       is_weaving = false;
       is_resting = false;
     }
-  };
-  struct SpeedLimit {
-    std::uint32_t max_speed_mm_per_s = game::max_walking_speed_mm_per_s;
-    bool can_fly = false;
   };
   struct Motion {
     Vector3 displacement;
@@ -106,11 +104,10 @@ class MovementSystem {
   // Returns how far the group must rise to stand on the ground, if an edit has raised the floor
   // above it.
   [[nodiscard]] std::int32_t get_floor_depth(const Object& steering_root) const;
-  [[nodiscard]] SpeedLimit get_speed_limit(const Object& root) const;
   // Both complete `motion`, which has the driver's command, if any.
-  [[nodiscard]] std::optional<Motion> steer_among_boxes(Motion motion, SpeedLimit limit);
+  [[nodiscard]] std::optional<Motion> steer_among_boxes(Motion motion, game::SpeedLimit limit);
   [[nodiscard]] std::optional<Motion> steer_on_level(const game::Steering& steering, Motion motion,
-                                                     SpeedLimit limit);
+                                                     game::SpeedLimit limit);
   [[nodiscard]] bool has_level(const Object& root) const {
     return context_.terrain.find_level(root.pose.instance) != nullptr;
   }
@@ -147,8 +144,6 @@ class MovementSystem {
   std::set<ObjectId> suspended_ids_;
   // The SessionContext::terrain_version that a root waits for.
   std::map<ObjectId, std::uint64_t> awaited_terrain_versions_;
-  // The players who have arrived below the floor, with the slot from which they may be lifted.
-  std::map<ObjectId, Slot> earliest_lift_slots_;
   std::vector<ObjectId> driverless_ids_;  // Roots that may need a row that stops them, or may fall.
 
   // Buffers for the group that step_group is moving.

@@ -1,4 +1,5 @@
-nimbara_add_library(simulation_node nimbara_core nimbara_game_actions nimbara_game_transaction
+nimbara_add_library(simulation_node nimbara_core nimbara_game_actions nimbara_game_space
+  nimbara_game_transaction
   nimbara_objects nimbara_protocol nimbara_simulation_clock nimbara_simulation_feed
   nimbara_simulation_handoff nimbara_simulation_input nimbara_simulation_movement
   nimbara_simulation_scripts nimbara_level_client)

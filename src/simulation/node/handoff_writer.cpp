@@ -1,6 +1,7 @@
 #include "simulation/node/handoff_writer.h"
 
 #include "core/planted_bugs.h"
+#include "game/space/terrain_version.h"
 #include "game/transaction/objects.h"
 
 namespace nimbara::simulation {
@@ -29,6 +30,19 @@ void save_recent_path(PartitionWriter& writer, ObjectId id) {
                          [&](game::Transaction& transaction) { transaction.set_state(id, state); });
 }
 
+// A root that awaits a later level passes that version on.
+void save_terrain_version(const proto::WorldDefinition& definition, PartitionWriter& writer,
+                          ObjectId member) {
+  const ObjectStore& store = writer.get_store();
+  const Object& root = store.get(game::find_steering(store, store.get(member)).root);
+  if (root.layers == 0 || !game::has_outdated_terrain_version(definition, root) ||
+      game::get_required_terrain_version(definition, root) > definition.version())
+    return;
+  writer.run_transaction(root.id, "terrain_version", [](game::Transaction& transaction) {
+    game::save_terrain_version(transaction, transaction.get_actor_id());
+  });
+}
+
 }  // namespace
 
 void HandoffWriter::send_handoffs(std::span<const PlannedHandoff> handoffs) {
@@ -37,7 +51,7 @@ void HandoffWriter::send_handoffs(std::span<const PlannedHandoff> handoffs) {
   for (auto& [slot, handoff] : records) {
     proto::SessionRecord record;
     *record.mutable_handoff() = std::move(handoff);
-    outbox_.send_record(std::move(record));
+    context_.outbox.send_record(std::move(record));
   }
 }
 
@@ -61,6 +75,8 @@ std::map<Slot, proto::Handoff> HandoffWriter::prepare_handoffs(
       save_recent_path(writer_, id);
       loans_.return_loans(id);
     }
+    if (planned.destination_shard)
+      save_terrain_version(context_.definition, writer_, planned.members.front());
     const Slot slot = get_covered_slot(planned);
     records[slot].set_covered_slot(to_number(slot));
     add_group(store_, planned, records[slot]);

@@ -8,10 +8,10 @@ namespace nimbara::simulation {
 
 class HandoffWriter {
  public:
-  HandoffWriter(Outbox& outbox, PartitionWriter& writer, InputProcessor& inputs,
+  HandoffWriter(SessionContext& context, PartitionWriter& writer, InputProcessor& inputs,
                 ScriptSystem& scripts, LoanSystem& loans, MovementSystem& movement,
                 const StepScheduler& scheduler)
-      : outbox_(outbox),
+      : context_(context),
         writer_(writer),
         inputs_(inputs),
         scripts_(scripts),
@@ -32,7 +32,7 @@ class HandoffWriter {
       std::span<const PlannedHandoff> handoffs);
   [[nodiscard]] Slot get_covered_slot(const PlannedHandoff& handoff);
 
-  Outbox& outbox_;
+  SessionContext& context_;
   PartitionWriter& writer_;
   InputProcessor& inputs_;
   ObjectStore& store_ = writer_.get_store();

@@ -272,7 +272,13 @@ void Partition::refresh_scripts(const Object& root, CreationGate::Cause cause) {
 }
 
 bool Partition::can_catch_up(Slot covered_slot) const {
-  return covered_slot != Slot{} && to_number(covered_slot) + max_catch_up_slot_count >=
+  // A handoff to another shard needs two commits, and three messages between the servers.
+  constexpr int transit_round_trip_count = 4;
+  constexpr Duration max_transit_duration = 1s;
+  const Duration transit_duration =
+      std::min(transit_round_trip_count * context_.clock.get_round_trip(), max_transit_duration);
+  return covered_slot != Slot{} && to_number(covered_slot) + max_catch_up_slot_count +
+                                           transit_duration / context_.step_duration >=
                                        to_number(scheduler_.get_covered_slot());
 }
 

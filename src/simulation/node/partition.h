@@ -85,8 +85,7 @@ class Partition {
   GoodsQueue goods_{context_, scripts_.get_jobs()};
   MembershipQueue memberships_{context_};
   StepScheduler scheduler_;
-  HandoffWriter handoffs_{context_.outbox, writer_,   inputs_,   scripts_,
-                          loans_,          movement_, scheduler_};
+  HandoffWriter handoffs_{context_, writer_, inputs_, scripts_, loans_, movement_, scheduler_};
   DormancyPlanner dormancy_{context_.environment, store_, scripts_};
   ScriptCostTable script_costs_{store_, scripts_.get_jobs().get_costs()};
   StepWindow window_;

@@ -38,6 +38,7 @@ void PartitionWriter::adopt_object(Object object) {
   highest_tick_ = std::max(highest_tick_, object.tick);
   const Object& adopted = store_.put(std::move(object));
   key_claims_.track_object(adopted);
+  pose_history_.detect_weapon(adopted);
   pose_history_.adopt_root(adopted);
   if (adopted.is_root()) record_arrival(adopted.id);
   if (adopted.has_pose) obstacles_.refresh_root(adopted.id);
@@ -392,6 +393,7 @@ void PartitionWriter::claim_ids(std::uint32_t last_counter) {
 void PartitionWriter::note_changed_root(const TouchedObject& touched) {
   const Object* after = store_.find(touched.id);
   const Object* object = touched.before ? &*touched.before : after;
+  if (after != nullptr && !touched.before) pose_history_.detect_weapon(*after);
   if (object == nullptr || !object->is_root()) return;
   obstacles_.refresh_root(touched.id);
   // The next transaction may run before the partition takes changed_roots_.

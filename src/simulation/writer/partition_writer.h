@@ -160,7 +160,7 @@ class PartitionWriter {
   ObjectStore store_;
   game::ObstacleMap obstacles_{context_.terrain, context_.saved_doors, store_};
   KeyClaimTracker key_claims_{store_};
-  PoseHistory pose_history_{context_};
+  PoseHistory pose_history_{context_, store_};
   Tick highest_tick_{};
   Tick early_tick_{};  // The tick of the latest BATCH_EARLY_STEP. The next batch may share it.
   std::uint32_t clock_rate_permille_ = 1000;

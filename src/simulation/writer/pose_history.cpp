@@ -7,9 +7,32 @@
 
 namespace nimbara::simulation {
 
+void PoseHistory::detect_weapon(const Object& object) {
+  if (!is_recording() && !object.is_root() &&
+      game::get_public_state(*object.data).weapon_damage() > 0)
+    start_recording();
+}
+
+void PoseHistory::start_recording() {
+  if (is_recording()) return;
+  has_weapon_ = true;
+  for (const Object& object : store_.get_elements()) {
+    if (object.id != ObjectId{}) adopt_root(object);
+  }
+}
+
+void PoseHistory::record_step(Slot slot) {
+  const Step step{static_cast<std::int64_t>(to_number(slot)), steps_.back().index + 1};
+  if (step.slot == steps_.back().slot) return;
+  if (step.slot < steps_.back().slot) steps_.clear();  // The world clock has gone back.
+  steps_.push_back(step);
+  const std::int64_t first_slot = step.slot - game::max_rewind_duration / context_.step_duration;
+  while (steps_.size() > 1 && steps_[1].slot <= first_slot) steps_.pop_front();
+}
+
 void PoseHistory::adopt_root(const Object& root) {
-  if (!context_.content.has_weapons() || root.layers == 0 ||
-      !game::has_health(game::get_kind(root)) || tracks_.contains(root.id)) {
+  if (!is_recording() || root.layers == 0 || !game::has_health(game::get_kind(root)) ||
+      tracks_.contains(root.id)) {
     return;
   }
   const Pose& pose = root.pose;
@@ -19,30 +42,33 @@ void PoseHistory::adopt_root(const Object& root) {
   if (!saved.positions().empty() && from_proto(saved.positions(0)) == pose.position &&
       saved_slot + slot_count >= get_current_slot()) {
     for (int index = saved.positions_size() - 1; index >= 0; --index)
-      add_keyframe(root, saved_slot - index, from_proto(saved.positions(index)));
+      add_keyframe(root, get_step_index(saved_slot) - index, from_proto(saved.positions(index)));
   } else if (pose.velocity != Vector3{}) {
     const std::int64_t age = game::is_npc(game::get_kind(root)) ? slot_count : 0;
-    add_keyframe(root, get_current_slot() - age,
+    add_keyframe(root, steps_.back().index - age,
                  pose.position - game::scale_vector(pose.velocity, static_cast<double>(age)));
   }
 }
 
 void PoseHistory::restart_root(const Object& root) {
   tracks_.erase(root.id);
-  if (context_.content.has_weapons()) add_keyframe(root, get_current_slot(), root.pose.position);
+  if (is_recording()) add_keyframe(root, steps_.back().index, root.pose.position);
 }
 
 std::vector<Vector3> PoseHistory::get_path(const Object& root) const {
   std::vector<Vector3> path{root.pose.position};
   const auto entry = tracks_.find(root.id);
-  if (entry == tracks_.end() || !context_.content.has_weapons()) return path;
+  if (entry == tracks_.end() || !is_recording()) return path;
   const Track& track = entry->second;
-  Keyframe later{std::max(get_current_slot(), track.back().slot + 1), root.pose.position};
-  const std::int64_t first_slot = later.slot - get_rewind_slot_count();
+  Keyframe later{std::max(steps_.back().index, track.back().step_index + 1), root.pose.position};
+  const std::int64_t slot_count = get_rewind_slot_count();
+  const std::int64_t first_index =
+      std::max(get_step_index(get_current_slot() - slot_count), later.step_index - slot_count);
   for (auto earlier = track.rbegin(); earlier != track.rend(); later = *earlier++) {
-    for (std::int64_t slot = later.slot - 1; slot >= std::max(earlier->slot, first_slot); --slot) {
-      const double fraction = static_cast<double>(slot - earlier->slot) /
-                              static_cast<double>(later.slot - earlier->slot);
+    for (std::int64_t index = later.step_index - 1;
+         index >= std::max(earlier->step_index, first_index); --index) {
+      const double fraction = static_cast<double>(index - earlier->step_index) /
+                              static_cast<double>(later.step_index - earlier->step_index);
       path.push_back(earlier->position +
                      game::scale_vector(later.position - earlier->position, fraction));
     }
@@ -55,7 +81,7 @@ std::optional<proto::RecentPath> PoseHistory::export_path(const Object& root) co
   const auto entry = tracks_.find(root.id);
   if (entry == tracks_.end() ||
       (game::is_npc(game::get_kind(root)) &&
-       entry->second.back().slot + get_rewind_slot_count() <= get_current_slot())) {
+       entry->second.back().step_index + get_rewind_slot_count() <= steps_.back().index)) {
     return std::nullopt;
   }
   const std::vector<Vector3> path = get_path(root);
@@ -67,14 +93,20 @@ std::optional<proto::RecentPath> PoseHistory::export_path(const Object& root) co
   return saved;
 }
 
-void PoseHistory::add_keyframe(const Object& root, std::int64_t slot, Vector3 position) {
+void PoseHistory::add_keyframe(const Object& root, std::int64_t step_index, Vector3 position) {
   if (!game::has_health(game::get_kind(root))) return;
   Track& track = tracks_[root.id];
-  // A root may catch up on earlier slots, and the world clock may go back.
-  while (!track.empty() && track.back().slot >= slot) track.pop_back();
-  track.push_back({slot, position});
-  while (track.size() > 1 && track[1].slot + get_rewind_slot_count() <= slot)
+  // A root may catch up on earlier slots.
+  while (!track.empty() && track.back().step_index >= step_index) track.pop_back();
+  track.push_back({step_index, position});
+  while (track.size() > 1 && track[1].step_index + get_rewind_slot_count() <= step_index)
     track.erase(track.begin());
+}
+
+std::int64_t PoseHistory::get_step_index(std::int64_t slot) const {
+  const auto step = std::find_if(steps_.rbegin(), steps_.rend(),
+                                 [&](const Step& other) { return other.slot <= slot; });
+  return step != steps_.rend() ? step->index : steps_.front().index - (steps_.front().slot - slot);
 }
 
 std::int64_t PoseHistory::get_current_slot() const {

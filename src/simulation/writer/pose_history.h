@@ -1,8 +1,9 @@
 // Where the characters and NPCs of one partition have recently been, for rewound attacks. It
-// records nothing in a world without a weapon type.
+// records nothing while neither the world's files nor the partition have had a weapon.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <deque>
 
 #include "simulation/writer/session_context.h"
 
@@ -12,7 +13,16 @@ namespace nimbara::simulation {
 // that depends on it.
 class PoseHistory {
  public:
-  explicit PoseHistory(const SessionContext& context) : context_(context) {}
+  PoseHistory(const SessionContext& context, const ObjectStore& store)
+      : context_(context), store_(store) {}
+
+  // Call it for each object that enters the store. An import or an action can make any item a
+  // weapon.
+  void detect_weapon(const Object& object);
+  // Call it when an attack arrives, whose weapon may be in another partition.
+  void start_recording();
+  // Call it before the partition's step of `slot`. A dilated partition skips the slots in between.
+  void record_step(Slot slot);
 
   // Continues ServerState.recent_path. It does nothing for a root that has a history.
   void adopt_root(const Object& root);
@@ -21,11 +31,12 @@ class PoseHistory {
   void release_root(ObjectId id) { tracks_.erase(id); }
   // Call it before the step of `slot` changes the root's velocity.
   void record_turn(const Object& root, Slot slot) {
-    if (context_.content.has_weapons()) [[unlikely]]
-      add_keyframe(root, static_cast<std::int64_t>(to_number(slot)) - 1, root.pose.position);
+    if (is_recording()) [[unlikely]]
+      add_keyframe(root, get_step_index(static_cast<std::int64_t>(to_number(slot)) - 1),
+                   root.pose.position);
   }
 
-  // Returns the root's position in each slot of the world's max_rewind_ms, newest first.
+  // Returns the root's position after each step of the world's max_rewind_ms, newest first.
   [[nodiscard]] std::vector<Vector3> get_path(const Object& root) const;
   // Returns what a handoff must save for adopt_root, if anything.
   [[nodiscard]] std::optional<proto::RecentPath> export_path(const Object& root) const;
@@ -33,16 +44,26 @@ class PoseHistory {
  private:
   // A root moves uniformly from one keyframe to the next, and from the last to its position.
   struct Keyframe {
-    std::int64_t slot = 0;
+    std::int64_t step_index = 0;
     Vector3 position;
+  };
+  struct Step {
+    std::int64_t slot = 0;
+    std::int64_t index = 0;
   };
   using Track = boost::container::small_vector<Keyframe, 2>;  // Oldest first; never empty.
 
-  void add_keyframe(const Object& root, std::int64_t slot, Vector3 position);
+  [[nodiscard]] bool is_recording() const { return has_weapon_ || context_.content.has_weapons(); }
+  void add_keyframe(const Object& root, std::int64_t step_index, Vector3 position);
+  // Returns the index of the partition's latest step up to `slot`.
+  [[nodiscard]] std::int64_t get_step_index(std::int64_t slot) const;
   [[nodiscard]] std::int64_t get_current_slot() const;
   [[nodiscard]] std::int64_t get_rewind_slot_count() const;
 
   const SessionContext& context_;
+  const ObjectStore& store_;
+  bool has_weapon_ = false;
+  std::deque<Step> steps_{{get_current_slot(), 0}};  // The recent ones, oldest first; never empty.
   HashMap<ObjectId, Track> tracks_;
 };
 

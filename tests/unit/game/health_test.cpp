@@ -44,10 +44,13 @@ TEST_F(HealthTest, AttackMissesATargetThatIsOutOfRangeInAnotherInstanceOrOffline
   expect_miss([&](Transaction& transaction) {
     reposition_root(transaction, bob, {InstanceId{1}, pose.position});
   });
-  expect_miss([&](Transaction& transaction) {
-    reposition_root(transaction, bob, pose);
-    transaction.set_layers(bob, 0);
-  });
+  run_rule(bob, [&](Transaction& transaction) { reposition_root(transaction, bob, pose); });
+  world_time_ += attack_interval;
+  EXPECT_EQ(run_with_units(alice, bob, "attack", pistol_, 0), proto::RESULT_OK);
+  run_rule(bob, [](Transaction& transaction) { transaction.set_layers(bob, 0); });
+  deliver_messages();
+  EXPECT_EQ(attack_bob(), proto::RESULT_UNKNOWN_TARGET);
+  EXPECT_EQ(get_bob_health(), 100U);
 }
 
 TEST_F(HealthTest, IncapacitatedCharacterOnlyTalksUntilItIsTreated) {
@@ -85,7 +88,7 @@ TEST_F(HealthTest, RespawnEndsTheMotion) {
     Pose pose = transaction.get_object(bob).pose;
     pose.velocity = {6'000, 0, 0};
     reposition_root(transaction, bob, pose);
-    start_momentum(transaction, bob, 30'000);
+    start_momentum(transaction, bob, pose.velocity, 30'000);
     change_health(transaction, bob, -100, alice);
   });
   world_time_ += respawn_delay;

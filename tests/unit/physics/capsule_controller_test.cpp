@@ -128,6 +128,29 @@ TEST_F(CapsuleControllerTest, BodyInsideAWallLeavesItOnlyOnItsOwnSide) {
   EXPECT_LT(to_meters(body_.position.x), -1.9);
 }
 
+TEST_F(CapsuleControllerTest, BodyThatAlmostTouchesAWallSlidesAlongIt) {
+  for (const double distance_m : {0.01, 0.04, 0.08}) {
+    for (const double east_mps : {0, 3}) {
+      restart_on_profile({{-50, 10}, {50, 10}});
+      add_profile({{distance_m, 10}, {distance_m, 20}});
+      walk_for(1s, east_mps, 4);
+      EXPECT_NEAR(to_meters(body_.position.y), 4, 0.2) << distance_m << ", " << east_mps;
+      EXPECT_LE(body_.position.x, 0);
+    }
+  }
+}
+
+TEST_F(CapsuleControllerTest, BodyJumpsOutOfADitchWithSteepBanks) {
+  for (const double half_width_m : {0.67, 0.45, 0.3}) {
+    restart_on_profile(
+        {{-50, 10}, {1 - half_width_m, 10}, {1, 9.2}, {1 + half_width_m, 10}, {50, 10}});
+    body_ = {make_position(1, 0, 9.5)};
+    walk_for(1s, 0);
+    walk_for(3s, 3, 0, /*is_jump=*/true);
+    EXPECT_GT(to_meters(body_.position.x), 3) << half_width_m;
+  }
+}
+
 TEST_F(CapsuleControllerTest, PushOutOfAWallAddsNoSpeed) {
   restart_on_profile({{-50, 10}, {50, 10}});
   add_profile({{0.05, 10}, {0.05, 20}});

@@ -94,6 +94,61 @@ TEST_F(PoseValidatorTest, NoSequenceOfReportsClimbsAWallOrASteepSlope) {
   }
 }
 
+TEST_F(PoseValidatorTest, BodyMayJumpFromTheBedOfADitchButClimbsNoGully) {
+  add_profile({{-0.67, 10.8}, {0, 10}, {0.67, 10.8}});
+  restart_at(make_position(0, 0, 10.1));
+  for (int step = 0; step < 100; ++step) skip_step();
+  EXPECT_EQ(report_position(make_position(0, 0, 11.1)), Violation::none);
+
+  // The crease of the two slopes rises by 60° toward the north.
+  for (const double x_m : {-20.0, -5.0, 0.0}) {
+    triangles_.clear();
+    add_profile({{-50, 10}, {50, 10}});
+    for (const Vector3 bank : {make_position(x_m, 0, 40), make_position(10, 0, 40)})
+      triangles_.push_back({make_position(0, 0, 10), make_position(0, 17, 40), bank});
+    restart_at(make_position(0.02, -0.5, 10));
+    for (int step = 0; step < 2'000; ++step) {
+      const Vector3 position = state_.position;
+      report_position({to_quanta(draw_number(-0.2, 0.2)),
+                       position.y + to_quanta(draw_number(-0.1, 0.3)),
+                       position.z + to_quanta(draw_number(-0.3, 0.6))});
+      ASSERT_LT(to_meters(state_.position.z), 12.1) << x_m;
+    }
+  }
+}
+
+TEST_F(PoseValidatorTest, VehicleJumpsOffAShortRampWhereverItsReportsLie) {
+  constexpr double gradient = 0.3;
+  limits_.max_speed_mps = 60;
+  const auto drive_over_ramp = [&](double ramp_length_m, double speed_mps, double start_x_m) {
+    triangles_.clear();
+    add_profile({{-50, 10}, {500, 10}});
+    add_profile({{0, 10}, {ramp_length_m, 10 + gradient * ramp_length_m}});
+    restart_at(make_position(start_x_m, 0, 10));
+    for (int step = 1; step < 60; ++step) {
+      const double x_m = start_x_m + step * speed_mps * to_seconds(step_duration);
+      const double flight_s = std::max(0.0, x_m - ramp_length_m) / speed_mps;
+      const Vector3 start = state_.position;
+      const Vector3 position =
+          make_position(x_m, 0, 10 + std::max(0.0, gradient * x_m - 4.905 * flight_s * flight_s));
+      if (validate_report(get_geometry(), limits_, position, state_, /*is_vehicle=*/true) !=
+          Violation::none)
+        return false;
+      advance_report_state(get_geometry(), limits_, position - start, state_);
+    }
+    return true;
+  };
+  for (int index = 0; index < 30; ++index) {
+    const double start_x_m = -10 + 0.1 * index;
+    for (const double speed_mps : {20, 40, 58}) {
+      for (const double ramp_length_m : {1.2, 2.0, 3.0})
+        EXPECT_TRUE(drive_over_ramp(ramp_length_m, speed_mps, start_x_m))
+            << ramp_length_m << " m at " << speed_mps << " m/s from " << start_x_m;
+    }
+    EXPECT_FALSE(drive_over_ramp(0.2, 58, start_x_m)) << start_x_m;
+  }
+}
+
 TEST_F(PoseValidatorTest, ReportMayCutACornerButPassesNoPillar) {
   add_profile({{-50, 10}, {50, 10}});
   add_box(make_position(0, 0, 10), make_position(1, 1, 15));

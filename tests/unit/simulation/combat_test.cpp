@@ -149,6 +149,74 @@ TEST_F(CombatTest, ChangeOfWeaponsShortensNoAttackInterval) {
   EXPECT_EQ(run_action(alice_, make_item_action(carol_, "attack", rifle_)), proto::RESULT_OK);
 }
 
+TEST_F(CombatTest, IntervalOfAWeaponHoldsAboveThoseOfAllTypes) {
+  const ObjectId launcher = add_weapon(alice_, 60'000);
+  start_with_weapons();
+  EXPECT_EQ(run_action(alice_, make_item_action(carol_, "attack", launcher)), proto::RESULT_OK);
+  cluster_.run_for(1s);
+  EXPECT_EQ(run_action(alice_, make_item_action(carol_, "attack", rifle_)),
+            proto::RESULT_RATE_LIMITED);
+}
+
+TEST_F(CombatTest, WeaponWithoutATypeRewindsItsTarget) {
+  const ObjectId dave = add_character(460, 100);
+  start_cluster();
+  const Vector3 position = get_object(dave).pose.position;
+  send_move(dave, {0, 8'000, 0});
+  cluster_.run_for(300ms);
+  EXPECT_EQ(run_attack(make_shot(dave, position)), 10U);
+}
+
+TEST_F(CombatTest, AttackOnAnOfflineCharacterIsRefused) {
+  const ObjectId dave = add_character(480, 100);
+  start_with_weapons();
+  for (const ObjectId target : {dave, carol_}) {
+    log_out(target);
+    EXPECT_EQ(run_action(alice_, make_item_action(target, "attack", rifle_)),
+              proto::RESULT_UNKNOWN_TARGET);
+  }
+}
+
+TEST_F(CombatTest, RewindCoversTheSameTimeAfterEachChangeOfTheClockRate) {
+  auto route = script::parse_text<proto::Route>("speed_mm_per_s: 8000");
+  *route.add_waypoints() = to_proto(make_pose(520, 900).position);
+  const ObjectId npc =
+      add_object(game::make_npc(proto::KIND_NPC_PEDESTRIAN, {}, make_pose(520, 70), route));
+  start_with_weapons();
+  const auto set_cost = [&](std::uint32_t cost_us) {
+    proto::Action action;
+    action.mutable_set_script_cost()->set_cost_us(cost_us);
+    ASSERT_EQ(run_action(bob_, action), proto::RESULT_OK);
+  };
+  const auto shoot_after = [&](Duration delay) {
+    const Vector3 position = get_object(npc).pose.position;
+    cluster_.run_for(delay);
+    return run_attack(make_shot(npc, position));
+  };
+  cluster_.run_for(3s);
+  set_cost(1'000'000);
+  EXPECT_EQ(shoot_after(3s), 0U);
+  cluster_.run_for(10s);
+  set_cost(0);
+  cluster_.run_for(600ms);
+  EXPECT_EQ(shoot_after(400ms), 10U);
+}
+
+TEST_F(CombatTest, BurstOfReportsMovesTheMuzzleNoFurtherThanTheSpeedLimit) {
+  std::vector<level::Triangle> wall;
+  level::append_box_triangles({make_pose(490, 90).position, make_pose(490.3, 104, 5).position},
+                              wall);
+  add_level(wall);
+  start_with_weapons();
+  report_pose(alice_, make_pose(487.3, 100));
+  ASSERT_TRUE(cluster_.run_until([&] { return get_x_m(alice_) > 487; }, 1s));
+  proto::Action shot = make_shot(carol_, get_object(carol_).pose.position);
+  *shot.mutable_attack()->mutable_aim()->mutable_origin() =
+      to_proto(make_pose(487, 107, 1).position);
+  *shot.mutable_attack()->mutable_aim()->mutable_direction() = to_proto(make_pose(33, -7).position);
+  EXPECT_EQ(run_attack(shot), 0U);
+}
+
 TEST_F(CombatTest, NpcIsRewoundAndStopsUntilAScriptHealsIt) {
   auto route = script::parse_text<proto::Route>("speed_mm_per_s: 8000");
   *route.add_waypoints() = to_proto(make_pose(520, 900).position);

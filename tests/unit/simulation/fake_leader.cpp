@@ -175,6 +175,7 @@ void FakeLeader::handle_target_request(SessionId session, const proto::TargetReq
     session = actor->session;
   } else {
     reply.set_kind(target->data->kind());
+    reply.set_is_hidden(target->layers == 0);
   }
   if (withholds_target_replies) return withheld_target_replies.push_back(message);
   send_to_session(session, message);

@@ -318,21 +318,179 @@ TEST_F(LevelMovementTest, RaisedFloorLiftsTheBodiesBelowIt) {
   EXPECT_EQ(get_z_m(car), 0);
 }
 
-// The new owner of a player below its floor can't tell which of the two has the newer level.
-TEST_F(LevelMovementTest, PlayerWhoArrivesBelowTheFloorWaitsForTheNextLevel) {
+TEST_F(LevelMovementTest, PlayerWhoArrivesBelowARaisedFloorRisesToIt) {
   start_on_level();
   teleport_alice(470, -30);
   west_host_.background_delay = {1'000s, 1'000s};
   replace_level(make_boxes({{make_pose(0, 0, -1), make_pose(1'000, 200, 0)}}));
   cluster_.run_for(1s);
   install_map({{east_partition, get_session("east")}}, get_session("west"));
-  const auto stand_for = [&](Duration duration) {
-    for (Duration elapsed{}; elapsed < duration; elapsed += 1s) move_for(900ms, {});
-  };
-  stand_for(60s);
-  EXPECT_EQ(get_z_m(alice_), -30);
-  stand_for(10s);
+  cluster_.run_for(1s);
   EXPECT_NEAR(get_z_m(alice_), -1, 0.01);
+}
+
+TEST_F(LevelMovementTest, ReportFromBeforeATeleportOrAMountMovesNothing) {
+  const ObjectId car = add_car();
+  start_on_level();
+  const auto report_with_count = [&](double x_m, std::uint32_t reposition_count) {
+    proto::Input input = make_input(alice_);
+    input.mutable_move()->set_sequence(++last_move_sequence_);
+    *input.mutable_move()->mutable_position() = to_proto(make_pose(x_m, 100).position);
+    input.mutable_move()->set_reposition_count(reposition_count);
+    send_input(input);
+    cluster_.run_for(500ms);
+    EXPECT_EQ(get_object(alice_).last_move_sequence, last_move_sequence_);
+    return get_x_m(alice_);
+  };
+  teleport_alice(483, 0);
+  EXPECT_EQ(report_with_count(485, 0), 483);
+  EXPECT_EQ(report_with_count(482, 1), 482);
+  ASSERT_EQ(run_action(alice_, make_action(car, "mount {}")), proto::RESULT_OK);
+  EXPECT_EQ(report_with_count(482, 1), 485);
+  teleport_alice(700, 0);
+  EXPECT_EQ(report_with_count(690, 2), 700);
+  EXPECT_EQ(report_with_count(690, 3), 690);
+}
+
+TEST_F(LevelMovementTest, PlayersAtOnePositionWhoCarryEachOtherFallAsFastAsOneAlone) {
+  start_on_level();
+  for (const ObjectId id : {alice_, bob_})
+    ASSERT_EQ(run_action(id, game::make_teleport_action({}, make_pose(485, 100, 100))),
+              proto::RESULT_OK);
+  const Instant start_time = leader_host_.get_time();
+  for (int count = 0; leader_host_.get_time() < start_time + 4s; ++count) {
+    const auto [carrier, target] =
+        count % 2 == 0 ? std::pair{alice_, bob_} : std::pair{bob_, alice_};
+    ASSERT_EQ(run_action(carrier, make_action(target, "grapple {}")), proto::RESULT_OK);
+    report_pose(carrier, get_object(carrier).pose);
+    ASSERT_EQ(run_action(carrier, make_action({}, "release {}")), proto::RESULT_OK);
+    for (const ObjectId id : {alice_, bob_}) report_pose(id, get_object(id).pose);
+  }
+  for (const ObjectId id : {alice_, bob_}) EXPECT_LT(get_z_m(id), 100 - 4.9 * 3 * 3);
+}
+
+TEST_F(LevelMovementTest, PlayersWhoPullEachOtherGainNoSpeed) {
+  start_on_level();
+  for (const bool moves_while_carrying : {false, true}) {
+    for (const ObjectId id : {alice_, bob_})
+      ASSERT_EQ(run_action(id, game::make_teleport_action({}, make_pose(600, 100))),
+                proto::RESULT_OK);
+    const Instant start_time = leader_host_.get_time();
+    for (int count = 0; count < 40; ++count) {
+      const auto [leader, follower] =
+          count % 2 == 0 ? std::pair{alice_, bob_} : std::pair{bob_, alice_};
+      if (!moves_while_carrying) report_pose(leader, make_pose(get_x_m(leader) + 2.3, 100));
+      cluster_.run_for(moves_while_carrying ? 0ms : 2 * step_duration);
+      ASSERT_EQ(run_action(leader, make_action(follower, "grapple {}")), proto::RESULT_OK);
+      if (moves_while_carrying) report_pose(leader, make_pose(get_x_m(leader) + 2.3, 100));
+      cluster_.run_for(moves_while_carrying ? 2 * step_duration : 0ms);
+      ASSERT_EQ(run_action(leader, make_action({}, "release {}")), proto::RESULT_OK);
+    }
+    const double max_distance_m = 8 * to_seconds(leader_host_.get_time() - start_time) + 2.5;
+    EXPECT_LE(get_x_m(alice_) - 600, max_distance_m);
+    EXPECT_GT(get_x_m(alice_) - 600, max_distance_m / 3);
+  }
+}
+
+TEST_F(LevelMovementTest, MomentumIsWithinTheSpeedLimitOfTheVehicle) {
+  const ObjectId car = add_car();
+  start_on_level("types { name: 'car' kind: KIND_PLAYER_VEHICLE max_speed_mm_per_s: 10000 }");
+  ASSERT_EQ(run_action(alice_, make_action(car, "mount {}")), proto::RESULT_OK);
+  teleport_alice(600, 0);
+  cluster_.run_for(500ms);
+  ASSERT_TRUE(try_report(602.9, 0));
+  ASSERT_EQ(run_action(alice_, make_action({}, "dismount {}")), proto::RESULT_OK);
+  cluster_.run_for(3s);
+  EXPECT_NEAR(get_x_m(alice_), 602.9 + 2 * 10, 0.6);
+}
+
+TEST_F(LevelMovementTest, SlowCharacterKeepsItsMomentum) {
+  const ObjectId car = add_car();
+  start_with_content(
+      "types { name: 'character' kind: KIND_PLAYER_CHARACTER max_speed_mm_per_s: 3000 }");
+  ASSERT_EQ(run_action(alice_, make_action(car, "mount {}")), proto::RESULT_OK);
+  send_move(alice_, {-7'500, 0, 0});
+  cluster_.run_for(500ms);
+  ASSERT_EQ(run_action(alice_, make_action({}, "dismount {}")), proto::RESULT_OK);
+  cluster_.run_for(3s);
+  EXPECT_NEAR(get_x_m(car) - get_x_m(alice_), 2 * 7.5, 0.5);
+}
+
+TEST_F(LevelMovementTest, GrappleMovesOnlyItsTarget) {
+  const ObjectId carol = add_character(486, 100);
+  const ObjectId bar = add_object(game::make_container({}, make_pose(483, 100)));
+  start_on_level(R"(scripts { name: 'main.lua' source:
+      'nimbara.define_action("sit", function(player, _, bar) nimbara.couple(player, bar) end)' })");
+  ASSERT_EQ(run_action(alice_, make_action(bar, "script { name: 'sit' }")), proto::RESULT_OK);
+  ASSERT_EQ(run_action(alice_, make_action(carol, "grapple {}")), proto::RESULT_OK);
+  EXPECT_EQ(get_x_m(bar), 483);
+  EXPECT_EQ(get_x_m(carol), 485);
+}
+
+TEST_F(LevelMovementTest, RiderOfATrailerLeavesItNeitherInsideTheRampNorAtADoor) {
+  const ObjectId trailer = add_car();
+  const ObjectId truck = add_object(game::make_player_vehicle({}, make_pose(482, 100)));
+  add_object(game::make_door({}, make_pose(701.5, 100)));
+  start_on_level();
+  ASSERT_EQ(run_action(alice_, game::make_attach_action(trailer, truck)), proto::RESULT_OK);
+  for (const Pose& pose : {make_pose(497, 100, 1.4), make_pose(700, 100), make_pose(698.5, 100)}) {
+    ASSERT_EQ(run_action(alice_, game::make_teleport_action(truck, make_pose(482, 100))),
+              proto::RESULT_OK);
+    teleport_alice(485, 0);
+    ASSERT_EQ(run_action(alice_, make_action(trailer, "mount {}")), proto::RESULT_OK);
+    ASSERT_EQ(run_action(alice_, game::make_teleport_action(truck, pose)), proto::RESULT_OK);
+    cluster_.run_for(1s);
+    ASSERT_EQ(run_action(alice_, make_action({}, "dismount {}")), proto::RESULT_OK);
+    EXPECT_EQ(get_object(alice_).pose.position, get_object(truck).pose.position);
+  }
+}
+
+TEST_F(LevelMovementTest, PlayerCarriesAnNpcWithoutHealth) {
+  const ObjectId npc =
+      add_object(game::make_npc(proto::KIND_NPC_PEDESTRIAN, {}, make_pose(484, 100), {}));
+  start_with_script(R"(nimbara.define_action("pick_up", function(player, _, npc)
+    nimbara.change_health(npc, -100)
+    nimbara.couple(npc, player)
+  end))");
+  ASSERT_EQ(run_action(alice_, make_action(npc, "script { name: 'pick_up' }")), proto::RESULT_OK);
+  move_for(1s, {-5'000, 0, 0});
+  EXPECT_NEAR(get_x_m(npc), 479, 0.3);
+}
+
+TEST_F(LevelMovementTest, HoveringVehicleFallsWhenItsDriverIsIncapacitated) {
+  const ObjectId car = add_car();
+  start_on_level(R"(types { name: 'car' kind: KIND_PLAYER_VEHICLE can_fly: true }
+      scripts { name: 'main.lua' source:
+      'nimbara.define_action("faint", function(player) nimbara.change_health(player, -100) end)' })");
+  ASSERT_EQ(run_action(alice_, make_action(car, "mount {}")), proto::RESULT_OK);
+  move_for(1s, {0, 0, 10'000});
+  cluster_.run_for(3s);
+  ASSERT_EQ(get_z_m(car), 10);
+  ASSERT_EQ(run_action(alice_, make_action({}, "script { name: 'faint' }")), proto::RESULT_OK);
+  cluster_.run_for(3s);
+  EXPECT_EQ(get_z_m(car), 0);
+}
+
+TEST_F(LevelMovementTest, RefusalsWithinOneSecondAreOneViolation) {
+  start_on_level();
+  for (std::size_t round = 1; round <= 20; ++round) {
+    for (int step = 0; step < 19; ++step) ASSERT_FALSE(try_report(400, 0));
+    cluster_.run_for(2'100ms);
+    ASSERT_EQ(collect_event_names().size(), round);
+  }
+}
+
+TEST_F(LevelMovementTest, ReportThatHasRunAheadDuringATakeoverIsNoViolation) {
+  start_on_level();
+  teleport_alice(600, 0);
+  cluster_.run_for(3s);
+  ASSERT_TRUE(try_report(601, 0));
+  take_over_east();
+  cluster_.run_for(5s);
+  for (int step = 0; step < 10; ++step) EXPECT_FALSE(try_report(640, 0));
+  EXPECT_THAT(collect_event_names(), testing::IsEmpty());
+  for (int step = 0; step < 40; ++step) EXPECT_FALSE(try_report(640, 0));
+  EXPECT_THAT(collect_event_names(), testing::Contains("movement_violation"));
 }
 
 TEST_F(LevelMovementTest, TypeSetsSpeedAndFlightWithoutALevel) {

@@ -217,6 +217,25 @@ TEST_F(MovementTest, NpcTakesOneStepPerSlotWhileActionsChangeItAtEveryPhase) {
   EXPECT_EQ(get_session("west"), session);
 }
 
+TEST_F(MovementTest, HandoffLosesNoStepAtALongRoundTrip) {
+  const auto add_car = [&](double x_m) {
+    proto::Route route;
+    route.set_speed_mm_per_s(5'000);
+    *route.add_waypoints() = to_proto(make_pose(900, 100).position);
+    return add_object(game::make_npc(proto::KIND_NPC_VEHICLE, {}, make_pose(x_m, 100), route));
+  };
+  const ObjectId leader = add_car(600);
+  const ObjectId follower = add_car(400);
+  start_cluster();
+  for (SimulatedHost* host : {&west_host_, &east_host_}) host->network_delay = {150ms, 150ms};
+  cluster_.run_for(20s);
+  ASSERT_EQ(get_object(follower).partition, west_partition);
+  const double distance_m = get_x_m(leader) - get_x_m(follower);
+  cluster_.run_for(10s);
+  ASSERT_EQ(get_object(follower).partition, east_partition);
+  EXPECT_NEAR(get_x_m(leader) - get_x_m(follower), distance_m, 0.3);
+}
+
 TEST_F(MovementTest, NpcTowsATrailerAlongANewRouteAcrossTheBorderAndStops) {
   const ObjectId admin = add_character(900, 900);
   const ObjectId npc =

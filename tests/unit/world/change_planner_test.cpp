@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "authority/apply/authority.h"
+#include "game/transaction/content.h"
 #include "game/transaction/objects.h"
 #include "tests/support/error_matchers.h"
 
@@ -71,6 +72,29 @@ TEST_F(ChangePlannerTest, EditingRemovingAndRestoringAPlacementKeepsItsObject) {
   EXPECT_EQ(authority.get_store().get_object_count(), object_count + 1);
   EXPECT_EQ(authority.get_store().get(authority.find_key_owner("bank:treasury")).data->balance(),
             100'000);
+}
+
+TEST_F(ChangePlannerTest, RemembersWeapons) {
+  const auto has_weapons = [&] {
+    return game::Content(*authority.get_metadata().definition).has_weapons();
+  };
+  files = {{"world.toml", "bounds_m = [0, 0, 9, 9]\nspawn_points = [{ position_m = [1, 1] }]"}};
+  authority = {};
+  proto::Record record;
+  *record.mutable_create_world()->mutable_definition() =
+      parse_world(files).make_initial_definition();
+  authority.apply(LogIndex{1}, record);
+  files["world/types.toml"] = "[types.antique]\nkind = 'item'";
+  apply_files();
+  EXPECT_FALSE(has_weapons());
+
+  files["world/crate.toml"] =
+      "[placements.crate]\ntype = 'container'\nposition_m = [2, 2]\n"
+      "items = [{ type = 'antique', weapon_damage = 5 }]";
+  apply_files();
+  EXPECT_TRUE(has_weapons());
+  files.erase("world/crate.toml");
+  EXPECT_FALSE(plan_next_change());
 }
 
 TEST_F(ChangePlannerTest, RenamingAPlacementNeverCreatesItAgain) {

@@ -1,0 +1,11 @@
+# The rider of a trailer dismounted under the road
+
+- **Found by** an independent model tester of the game's rules.
+- **Symptom.** A truck towed a car downhill. The car's rider got out, and fell 9 m under the road for good.
+- **Cause.** The test for a wall started at the direct parent, which has the rider's own position. It also ignored
+  doors, so a trailer could take a rider through a locked one.
+- **Fix.** The test starts at the steering root, which alone has collided, and sweeps a body's core past the level, the
+  buildings and the closed doors.
+- **What failed.** The first fix kept the ray. `ClosedRoomTest` then left a room: a ray ignores a door that contains its
+  end, and the rider walked out of that door on the other side.
+- **Test.** `LevelMovementTest.RiderOfATrailerLeavesItNeitherInsideTheRampNorAtADoor`.

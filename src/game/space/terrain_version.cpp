@@ -1,0 +1,61 @@
+#include "game/space/terrain_version.h"
+
+#include <algorithm>
+
+#include "game/space/terrain.h"
+#include "game/transaction/objects.h"
+
+namespace nimbara::game {
+namespace {
+
+bool can_steer(const Object& root) {
+  const proto::Kind kind = get_kind(root);
+  return kind == proto::KIND_PLAYER_CHARACTER || kind == proto::KIND_PLAYER_VEHICLE || is_npc(kind);
+}
+
+// Returns 0 for an instance without a level.
+std::uint64_t digest_level(const proto::WorldDefinition& definition, InstanceId instance) {
+  const proto::Level* level = find_level_definition(definition, instance);
+  if (level == nullptr) return 0;
+  std::uint64_t digest = 0;
+  for (const char byte : std::string_view(level->collision().hash()).substr(0, sizeof digest))
+    digest = digest << 8U | static_cast<std::uint8_t>(byte);
+  return digest;
+}
+
+}  // namespace
+
+bool has_outdated_terrain_version(const proto::WorldDefinition& definition, const Object& root) {
+  if (definition.districts().empty() || !can_steer(root)) return false;
+  const proto::ServerState state = get_server_state(*root.data);
+  const std::uint64_t digest = digest_level(definition, root.pose.instance);
+  return (digest != 0 || state.terrain_digest() != 0) &&
+         (state.terrain_version() != definition.version() || state.terrain_digest() != digest);
+}
+
+void save_terrain_version(Transaction& transaction, ObjectId root) {
+  const proto::WorldDefinition& definition = transaction.get_definition();
+  const Object object = transaction.get_object(root);
+  if (!has_outdated_terrain_version(definition, object)) return;
+  proto::ServerState state = get_server_state(*object.data);
+  state.set_terrain_version(definition.version());
+  state.set_terrain_digest(digest_level(definition, object.pose.instance));
+  transaction.set_state(root, state);
+}
+
+std::uint64_t get_required_terrain_version(const proto::WorldDefinition& definition,
+                                           const Object& root) {
+  std::uint64_t version = definition.version();
+  if (!can_steer(root)) return version;
+  const proto::ServerState state = get_server_state(*root.data);
+  // A placement can reach its district before its definition does.
+  if (get_kind(root) != proto::KIND_PLAYER_CHARACTER && !state.script().is_initialized())
+    version = std::max(version, state.script().definition_version());
+  // Shard 0 saves each definition first, so it lacks only one that a forced recovery has lost.
+  if (definition.shard() != 0 &&
+      state.terrain_digest() != digest_level(definition, root.pose.instance))
+    version = std::max(version, state.terrain_version());
+  return version;
+}
+
+}  // namespace nimbara::game

@@ -1,0 +1,17 @@
+// Districts copy a level at different times. A group names the level that its position belongs to,
+// so that a district with an earlier one does not move it.
+#pragma once
+
+#include "game/transaction/transaction.h"
+
+namespace nimbara::game {
+
+// Returns whether save_terrain_version would change the steering root `root`.
+[[nodiscard]] bool has_outdated_terrain_version(const proto::WorldDefinition& definition,
+                                                const Object& root);
+void save_terrain_version(Transaction& transaction, ObjectId root);
+// Returns the WorldDefinition.version whose terrain a node with `definition` needs to move `root`.
+[[nodiscard]] std::uint64_t get_required_terrain_version(const proto::WorldDefinition& definition,
+                                                         const Object& root);
+
+}  // namespace nimbara::game
