@@ -35,4 +35,4 @@ Before levels restricted movement, the flat city's nodes took 293, 384 and 369 Â
 - With a delay of 0.5 s, every reset of the state was a way to hover: repeated logins, or two players who grapple each other in turn. Both now keep the fall.
 - A resting body is a cache that skips the geometry. A car on top of a door stayed in the air when the door opened.
 - A driverless vehicle that waited for doors longer than a catch-up covers never continued its fall.
-- The checker refilled a body's allowance by slots. A new leader repeats slots, so one of 40 fault runs reported a false excess of speed. A new term now resets it.
+- The checker refilled a body's allowance by slots. A new leader repeats slots, so one of 40 fault runs reported a false excess of speed. A reset in each term hid that, and also one burst per leader change. The checker now counts the slots that partitions repeat.

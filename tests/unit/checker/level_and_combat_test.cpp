@@ -2,6 +2,7 @@
 
 #include "tests/unit/checker/game_run.h"
 #include "tests/unit/game/action_builders.h"
+#include "tools/world/generated_level.h"
 
 namespace nimbara::bench {
 namespace {
@@ -12,12 +13,14 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 
 // The actor, at [100, 100], takes `step_count` steps of `step`. A wall is 1 m north of it.
-std::vector<std::string> check_steps(const Pose& step, int step_count) {
+std::vector<std::string> check_steps(const Pose& step, int step_count,
+                                     bool changes_leader = false) {
   std::vector<level::Triangle> wall;
   level::append_box_triangles({make_pose(90, 101).position, make_pose(110, 101.1, 3).position},
                               wall);
   GameRun run(wall);
   for (int index = 0; index < step_count; ++index) {
+    if (changes_leader) run.change_leader(0);
     run.run_action(distant_id, {}, "dismount {}");
     const MovementRow row{actor_id, Epoch{2}, index == 0 ? step.position : Vector3{}};
     run.get_last_batch().mutable_header()->set_type(proto::BATCH_STEP);
@@ -34,6 +37,31 @@ TEST(LevelRulesTest, DetectsAStepThroughAWall) {
 TEST(LevelRulesTest, DetectsStepsThatExceedTheSpeedLimitByMoreThanTheJitter) {
   EXPECT_THAT(check_steps(make_pose(0, -0.8), 5), IsEmpty());
   EXPECT_THAT(check_steps(make_pose(0, -0.8), 6), Contains(HasSubstr("ahead of its speed limit")));
+}
+
+TEST(LevelRulesTest, LeaderChangeRestoresNoAllowance) {
+  EXPECT_THAT(check_steps(make_pose(0, -0.8), 6, /*changes_leader=*/true),
+              Contains(HasSubstr("ahead of its speed limit")));
+}
+
+// The walker's moves command twice the speed of its steps.
+double measure_clock_rate_beside_wall(double wall_y_m) {
+  ExampleRun run = make_example_run();
+  std::vector<level::Triangle> triangles;
+  level::append_box_triangles(
+      {make_pose(0, wall_y_m).position, make_pose(100, wall_y_m + 1, 3).position}, triangles);
+  add_level(triangles, run.history.harness.initial_world);
+  for (proto::DumpEntry& entry : run.log) {
+    if (entry.record().has_create_world())
+      add_level(triangles, *entry.mutable_record()->mutable_create_world());
+  }
+  for (MoveInput& move : run.history.clients.front().moves) move.velocity_mm_per_s.x *= 2;
+  return run.check_all().metrics.at("clock_rate_min");
+}
+
+TEST(LevelRulesTest, OnlyANearbyObstacleExcusesSlowSteps) {
+  EXPECT_NEAR(measure_clock_rate_beside_wall(20.3), 1, 0.01);
+  EXPECT_NEAR(measure_clock_rate_beside_wall(22), 0.5, 0.01);
 }
 
 TEST(LevelRulesTest, DetectsAClimbAboveAJumpAndAFallAboveTheSpeedLimit) {

@@ -1,2 +1,2 @@
 nimbara_add_library(checker_checks nimbara_bench_history nimbara_bench_scenario
-  nimbara_checker_evidence nimbara_checker_rules nimbara_coordinator)
+  nimbara_checker_evidence nimbara_checker_rules nimbara_coordinator nimbara_level glm::glm)

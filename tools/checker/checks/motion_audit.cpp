@@ -1,7 +1,10 @@
 #include "tools/checker/checks/motion_audit.h"
 
 #include <algorithm>
+#include <glm/geometric.hpp>
+#include <glm/vec3.hpp>
 
+#include "level/collision_mesh.h"
 #include "tools/checker/rules/game_rules.h"
 
 namespace nimbara::bench {
@@ -20,6 +23,37 @@ constexpr double min_full_step_fraction = 0.98;
 constexpr double door_reach_m = 1;
 
 double get_length(Vector3 vector) { return get_distance({}, vector); }
+
+// Returns whether a wall, a steep slope or a ceiling is near a body that has walked up to `length`
+// to `feet`. The body's shape is that of docs/guides/levels.md.
+bool is_near_obstacle(const level::CollisionMesh& mesh, Vector3 feet, double length) {
+  constexpr double min_walkable_normal_z = 0.71;
+  constexpr double step_height = 0.5 * quanta_per_meter;
+  const auto reach = static_cast<std::int32_t>(length + 0.5 * quanta_per_meter);
+  const level::Bounds box{feet - Vector3{reach, reach, reach},
+                          feet + Vector3{reach, reach, reach + to_quanta(1.8)}};
+  bool is_near = false;
+  mesh.visit_triangles(box, [&](const level::Triangle& triangle) {
+    level::Bounds bounds;
+    bounds.include_triangle(triangle);
+    if (!bounds.overlaps(box)) return;
+    const auto get_offset = [&](Vector3 point) {
+      const Vector3 offset = point - triangle[0];
+      return glm::dvec3{offset.x, offset.y, offset.z};
+    };
+    const glm::dvec3 normal =
+        glm::normalize(glm::cross(get_offset(triangle[1]), get_offset(triangle[2])));
+    const double plane_height = -glm::dot(normal, get_offset(feet)) / normal.z;
+    is_near |= !(std::abs(normal.z) >= min_walkable_normal_z) || plane_height > step_height;
+  });
+  return is_near;
+}
+
+bool is_near_building(const proto::Building& building, InstanceId instance, Vector3 position,
+                      double reach) {
+  return InstanceId{building.instance()} == instance &&
+         read_rectangle(building.footprint()).contains(position, static_cast<std::int64_t>(reach));
+}
 
 }  // namespace
 
@@ -128,16 +162,29 @@ double MotionAudit::get_commanded_speed_mps(ObjectNumber object,
 // group.
 bool MotionAudit::is_obstructed(ObjectNumber object, const VersionCursor& version,
                                 double commanded_length) const {
-  if (!timeline_.definition.levels().empty()) return true;
   const BatchNumber batch = version.get_batch_number();
   const Rectangle city = read_rectangle(timeline_.definition.bounds());
   const double reach = to_quanta(door_reach_m) + commanded_length;
+  const InstanceId instance = version.get_details().instance;
+  const auto levels = timeline_.levels.find(instance);
+  const auto is_blocked_on_level = [&](Vector3 position) {
+    return levels != timeline_.levels.end() &&
+           (std::ranges::any_of(levels->second,
+                                [&](const auto& entry) {
+                                  return is_near_obstacle(*entry.second, position,
+                                                          commanded_length);
+                                }) ||
+            std::ranges::any_of(timeline_.definition.buildings(), [&](const auto& building) {
+              return is_near_building(building, instance, position, reach);
+            }));
+  };
   return std::ranges::any_of(timeline_.collect_group(object, batch), [&](ObjectNumber member) {
     const Vector3 position = VersionCursor(timeline_, member, batch).get_position();
     const auto find_door = [&](double x) {
       return std::ranges::lower_bound(door_positions_, x, {}, &Vector3::x);
     };
     return !city.contains(position, -static_cast<std::int64_t>(reach)) ||
+           is_blocked_on_level(position) ||
            std::any_of(find_door(position.x - reach), find_door(position.x + reach + 1),
                        [&](Vector3 door) { return get_distance(door, position) <= reach; });
   });
@@ -148,7 +195,10 @@ void MotionAudit::add_step(ObjectNumber object, const VersionCursor& version,
   ++interval.step_count;
   if (interval.has_unknown_command) return;
   const Vector3 velocity = version.get_velocity();
-  const double length = get_length(velocity);
+  // On a level a player's command is horizontal, so a slope or a fall must not make up for it.
+  const bool follows_level =
+      timeline_.levels.contains(version.get_details().instance) && !version.get_details().is_npc();
+  const double length = get_length({velocity.x, velocity.y, follows_level ? 0 : velocity.z});
   const double commanded_length =
       get_commanded_speed_mps(object, version) * quanta_per_meter / timeline_.definition.tick_hz();
   interval.path_length += length;

@@ -16,6 +16,10 @@
 #include "tools/checker/evidence/trade_ledger.h"
 #include "tools/checker/evidence/velocity_block_pool.h"
 
+namespace nimbara::level {
+class CollisionMesh;
+}  // namespace nimbara::level
+
 namespace nimbara::bench {
 
 using ObjectNumber = std::uint32_t;  // An index into Timeline::objects.
@@ -251,6 +255,8 @@ struct InitialObject {
 // The batches of several shards are merged by time, with each import after its seal.
 struct Timeline {
   proto::WorldDefinition definition;  // The initial one.
+  // The levels of every definition, by instance and by the hash of their asset.
+  std::map<InstanceId, std::map<std::string, std::shared_ptr<const level::CollisionMesh>>> levels;
   std::vector<SavedBatch> batches;
   std::vector<Round> rounds;
   HugePageVector<ObjectTimeline> objects;

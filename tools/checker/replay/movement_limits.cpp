@@ -24,8 +24,14 @@ bool MovementLimits::add_definition(const proto::WorldDefinition& definition,
       mesh = std::make_shared<const level::CollisionMesh>(
           level::decode_triangles(assets::assemble_asset(level.collision(), chunks_)));
     }
+    if (has_definition_ && levels_[instance].size() == 1 && !former_levels.contains(instance))
+      intermittent_instances_.insert(instance);
     if (!has_definition_ || (former_levels.contains(instance) && levels_[instance].size() == 1))
       fixed_levels_[instance] = {mesh, level.floor_height()};
+  }
+  for (const auto& [instance, meshes] : levels_) {
+    if (std::ranges::count(definition.levels(), to_number(instance), &proto::Level::instance) == 0)
+      intermittent_instances_.insert(instance);
   }
   has_definition_ = true;
   for (const proto::TypeDefinition& type : content.types()) {
@@ -66,7 +72,9 @@ bool MovementLimits::can_fly(const SavedDetails& details) const {
 
 // The step may also have gone over a ledge: first up, or first across.
 bool MovementLimits::crosses_level(InstanceId instance, Vector3 start, Vector3 end) const {
-  if (get_distance(start, {end.x, end.y, start.z}) > max_straight_step_length) return false;
+  if (get_distance(start, {end.x, end.y, start.z}) > max_straight_step_length ||
+      intermittent_instances_.contains(instance))
+    return false;
   return std::ranges::all_of(levels_.at(instance), [&](const auto& entry) {
     const auto is_blocked = [&](Vector3 first, Vector3 second) {
       return entry.second->cast_ray(first + center_offset, second + center_offset).has_value();

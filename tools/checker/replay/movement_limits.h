@@ -2,6 +2,8 @@
 // definition than the log, so a step violates a limit only if it violates it in all of them.
 #pragma once
 
+#include <set>
+
 #include "assets/asset.h"
 #include "protocol/content.pb.h"
 #include "tools/checker/evidence/timeline.h"
@@ -16,6 +18,7 @@ class MovementLimits {
   bool add_definition(const proto::WorldDefinition& definition, const proto::Content& content);
 
   [[nodiscard]] bool has_level(InstanceId instance) const { return levels_.contains(instance); }
+  [[nodiscard]] const auto& get_levels() const { return levels_; }
   // Returns null if any definition has another level in `instance`, or none.
   [[nodiscard]] const FixedLevel* find_fixed_level(InstanceId instance) const;
   // Without the momentum of a character that has dismounted.
@@ -37,6 +40,7 @@ class MovementLimits {
   // By the hash of their asset.
   std::map<InstanceId, std::map<std::string, std::shared_ptr<const level::CollisionMesh>>> levels_;
   std::map<InstanceId, FixedLevel> fixed_levels_;
+  std::set<InstanceId> intermittent_instances_;  // Some definition has no level there.
   bool has_definition_ = false;
   std::map<std::string, TypeLimits> types_;
 };

@@ -197,10 +197,7 @@ void RowChecker::check_level_step(ObjectNumber number) {
   const float max_excess =
       max_step * max_report_jitter_s * static_cast<float>(state_.timeline.definition.tick_hz());
   const float refill = max_step + allowance_rounding_fraction * (max_excess + max_step);
-  // A new leader may repeat slots, which hides the steps in which the object has had no row.
-  const auto term = static_cast<std::uint32_t>(state_.shard->session_record_term);
-  if (std::exchange(object.excess_term, term) != term) object.excess_distance = 0;
-  const auto slot = static_cast<std::uint32_t>(state_.slot);
+  const auto slot = static_cast<std::uint32_t>(state_.slot + state_.repeated_slot_count);
   const auto idle_slot_count =
       static_cast<std::int32_t>(slot - std::exchange(object.excess_slot, slot) - 1);
   const float earlier_excess =

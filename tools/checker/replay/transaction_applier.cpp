@@ -12,6 +12,7 @@ using enum Promise;
 void TransactionApplier::apply_transaction(const proto::Transaction& transaction) {
   loans_.open_loans(transaction);
   state_.action.Clear();
+  former_members_.clear();
   state_.may_teleport = !actions_.is_modelled(transaction);
   Effects effects = summarize_effects(transaction, state_.make_snapshot_lookup());
   loans_.attribute_pending_links(transaction, effects);
@@ -124,6 +125,16 @@ void TransactionApplier::update_object(const proto::Operation::Update& update) {
   decode_state_sections(details);
 }
 
+// On a level, a member that leaves its group behind a wall moves to the member that has steered.
+bool TransactionApplier::is_gathered(ObjectNumber number, Vector3 position) const {
+  const ReplayedObject& object = state_.objects[number];
+  if (position == object.position || !state_.movement_limits.has_level(object.details->instance))
+    return false;
+  return std::ranges::any_of(former_members_, [&](ObjectNumber member) {
+    return state_.objects[member].position == position;
+  });
+}
+
 void TransactionApplier::update_pose(ObjectNumber number, const proto::Pose& pose) {
   ReplayedObject& object = state_.objects[number];
   const Vector3 position = read_vector(pose.position());
@@ -133,7 +144,8 @@ void TransactionApplier::update_pose(ObjectNumber number, const proto::Pose& pos
       (state_.action.has_grapple() && state_.movement_limits.has_level(object.details->instance));
   const double max_distance_m =
       is_carried ? state_.shard->definition.interaction_radius_m() + 1 : 0;
-  if (state_.may_teleport || loans_.is_restored_pose(number, pose)) {
+  if (state_.may_teleport || is_gathered(number, position) ||
+      loans_.is_restored_pose(number, pose)) {
     state_.teleported_objects.insert(number);
   } else if (distance_m > max_distance_m ||
              InstanceId{pose.instance()} != object.details->instance) {
@@ -151,6 +163,11 @@ void TransactionApplier::update_pose(ObjectNumber number, const proto::Pose& pos
 }
 
 void TransactionApplier::set_link(const proto::Operation::Link& link, bool is_linked) {
+  if (const ObjectNumber member = state_.find_present_object(link.first());
+      !is_linked && member != no_object &&
+      state_.movement_limits.has_level(state_.objects[member].instance)) {
+    std::ranges::copy(state_.collect_group(member), std::back_inserter(former_members_));
+  }
   for (const auto& [id, other_id] :
        {std::pair{link.first(), link.second()}, std::pair{link.second(), link.first()}}) {
     auto& links = *editor_.edit_object(id).data.mutable_links();

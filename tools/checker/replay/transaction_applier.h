@@ -26,6 +26,7 @@ class TransactionApplier {
  private:
   void apply_operation(const proto::Operation& operation);
   void update_object(const proto::Operation::Update& update);
+  [[nodiscard]] bool is_gathered(ObjectNumber number, Vector3 position) const;
   void update_pose(ObjectNumber number, const proto::Pose& pose);
   void set_link(const proto::Operation::Link& link, bool is_linked);
   void record_result(const proto::Operation::RecordResult& record);
@@ -36,6 +37,8 @@ class TransactionApplier {
   MessageChecker& messages_;
   KeyChecker& keys_;
   ActionChecker& actions_;
+  // Of the groups on levels that the current transaction has divided.
+  std::vector<ObjectNumber> former_members_;
 };
 
 }  // namespace nimbara::bench

@@ -28,6 +28,7 @@ class VersionRecorder {
   MarginChecker& margins_;
   std::mutex door_mutex_;  // Guards ReplayState::doors in append_run.
   std::uint64_t highest_slot_ = 0;
+  HashMap<PartitionId, std::uint64_t> step_slots_;       // Those of the latest BATCH_STEP.
   HashMap<PartitionId, std::uint64_t> partition_slots_;  // Early steps are not counted.
   HashMap<PartitionId, std::vector<BatchNumber>> early_steps_;
 };

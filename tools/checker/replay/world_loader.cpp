@@ -151,6 +151,7 @@ void WorldLoader::install_definition(const proto::WorldDefinition& definition) {
       if (object.can_move) versions_.refresh_cached_fields(object);
     }
   }
+  state_.timeline.levels = state_.movement_limits.get_levels();
   state_.shard->has_action_hooks =
       std::ranges::any_of(state_.shard->content.scripts(), [](const proto::Script& script) {
         return script.source().find("before_action") != std::string::npos ||

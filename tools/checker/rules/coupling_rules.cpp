@@ -48,8 +48,23 @@ void verify_mount(ActionVerifier& verifier) {
                                                 verifier.target.position);
 }
 
+// An actor that leaves its group behind a wall moves to the member that has steered. The replay
+// checks that this happens only on a level.
+void allow_return_to_steering_root(ActionVerifier& verifier) {
+  HashSet<ObjectId> visited_ids{verifier.actor_id};
+  std::vector<Vector3> positions;
+  ObjectId id = get_parent(*verifier.actor.details);
+  for (; id != ObjectId{} && visited_ids.insert(id).second;
+       id = get_parent(verifier.get_details(id)))
+    positions.push_back(verifier.context.find_snapshot(id).position);
+  // Any member of a cycle may steer.
+  if (id == ObjectId{} && !positions.empty()) positions = {positions.back()};
+  verifier.ruling.optional_destinations = std::move(positions);
+}
+
 void verify_dismount(ActionVerifier& verifier) {
   verifier.require(is_mounted(verifier), RESULT_NOT_COUPLED, "the actor is not mounted");
+  allow_return_to_steering_root(verifier);
   verifier.ruling.effects.removed_links.insert(
       make_link(verifier.actor_id, get_parent(*verifier.actor.details)));
 }
@@ -77,6 +92,7 @@ void verify_release(ActionVerifier& verifier) {
   ObjectId partner = find_grappled_character(verifier);
   if (partner == ObjectId{} && !is_mounted(verifier)) partner = get_parent(*verifier.actor.details);
   verifier.require(partner != ObjectId{}, RESULT_NOT_COUPLED, "the actor is in no grapple");
+  allow_return_to_steering_root(verifier);
   verifier.ruling.effects.removed_links.insert(make_link(verifier.actor_id, partner));
 }
 

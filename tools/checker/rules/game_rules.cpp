@@ -72,6 +72,9 @@ bool Ruling::permits_effects(Effects saved) const {
     return minted_amount == 0;
   }
   if (effect_scope == EffectScope::without_stacks) saved.stacks = effects.stacks;
+  if (saved.actor_destination &&
+      std::ranges::count(optional_destinations, saved.actor_destination->second) > 0)
+    saved.actor_destination.reset();
   return effect_scope == EffectScope::nothing || saved == effects;
 }
 

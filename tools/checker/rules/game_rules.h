@@ -39,6 +39,7 @@ struct Ruling {
   bool permits_any_refusal = false;
   Effects effects;  // The effects of a success.
   EffectScope effect_scope = EffectScope::everything;
+  std::vector<Vector3> optional_destinations;  // The actor may move to one of them, or stay.
 
   [[nodiscard]] bool permits_refusal(std::uint32_t code) const {
     return permits_any_refusal || refusal_codes.contains(code);

@@ -139,6 +139,8 @@ void verify_attack(ActionVerifier& verifier) {
   const bool has_target = !is_aimed || verifier.target_id != ObjectId{};
   if (has_target && !(verifier.target.details->is_present && verifier.target.details->is_npc()))
     verifier.require_remote_target();
+  verifier.allow_refusal(has_target && !verifier.target.details->is_visible(),
+                         RESULT_UNKNOWN_TARGET);
   verifier.require(
       !is_aimed || read_vector(verifier.action.attack().aim().direction()) != Vector3{},
       RESULT_MALFORMED, "the aim has no direction");
