@@ -8,6 +8,7 @@
 #include "protocol/codec/conversions.h"
 #include "protocol/content.pb.h"
 #include "tests/simulator/fault_injector.h"
+#include "tests/simulator/level_editor.h"
 #include "tests/simulator/racing_users.h"
 #include "tests/simulator/random_workload.h"
 
@@ -15,6 +16,7 @@ namespace nimbara {
 namespace {
 
 constexpr Duration fault_phase_duration = 10s;
+constexpr std::uint64_t level_seed_interval = 7;  // The runs of these seeds also edit a level.
 
 // Thresholds low enough that a handful of players causes splits and merges through the crowd.
 CityOptions draw_city_options(std::uint64_t seed) {
@@ -46,6 +48,7 @@ void count_events(const std::vector<proto::DumpEntry>& dump,
     if (entry.record().has_change_map()) ++counts["change_map"];
     if (entry.record().has_wake()) ++counts["wake"];
     if (entry.record().has_change_definition()) ++counts["change_definition"];
+    if (!entry.record().change_definition().definition().levels().empty()) ++counts["level_edit"];
     if (!entry.departures().empty()) ++counts[entry.record().has_wake() ? "sealing_wake" : "seal"];
     const proto::Import& import = entry.record().import_entries();
     for (const proto::SealedGroup& group : import.groups()) {
@@ -66,6 +69,20 @@ void count_events(const std::vector<proto::DumpEntry>& dump,
           std::ranges::count_if(transaction.operations(), &proto::Operation::has_begin_key_claim);
     }
   }
+}
+
+// Adds, replaces or removes a level, whose obstacles are in the crowd. Its ground is at z = 0.
+void edit_level(const CrowdedWorld& world, std::mt19937_64& random, LevelEditor& editor) {
+  if (random() % 5 == 0) return editor.start_edit({});
+  level::Bounds area;
+  for (int count = 0; count < 8; ++count)
+    area.include_point(world.make_crowd_pose(random()).position);
+  std::vector<level::Triangle> triangles = generate_obstacles(area, 6, random);
+  const proto::Rectangle& bounds = world.get_record().definition().bounds();
+  const auto depth = static_cast<std::int32_t>(1 + random() % to_quanta(20));
+  level::append_box_triangles(
+      {{bounds.min_x(), bounds.min_y(), -depth}, {bounds.max_x(), bounds.max_y(), 0}}, triangles);
+  editor.start_edit(triangles);
 }
 
 void write_requested_dump(const SimulatedCity& city) {
@@ -122,6 +139,9 @@ RandomRunResult simulate_random_run(std::uint64_t seed, bool has_users,
   FaultInjector faults(city);
   if (configure_city) configure_city(city);
   Scheduler& scheduler = city.cluster.get_scheduler();
+  std::optional<LevelEditor> level_editor;
+  if (seed % level_seed_interval == 0) level_editor.emplace(city);
+  std::mt19937_64 level_random(seed);
 
   const auto run_for = [&](Duration duration) {
     users ? run_with_users(city, *users, duration) : city.cluster.run_for(duration);
@@ -130,6 +150,7 @@ RandomRunResult simulate_random_run(std::uint64_t seed, bool has_users,
   const Instant fault_phase_end = scheduler.get_time() + fault_phase_duration;
   const Duration max_fault_gap = scheduler.draw_duration(300ms, 3s);
   while (scheduler.get_time() < fault_phase_end) {
+    if (level_editor && level_random() % 2 == 0) edit_level(world, level_random, *level_editor);
     faults.inject_fault();
     run_for(scheduler.draw_duration(0s, max_fault_gap));
   }
@@ -139,8 +160,11 @@ RandomRunResult simulate_random_run(std::uint64_t seed, bool has_users,
   const std::vector<std::string> user_violations =
       users ? users->finish_operations() : std::vector<std::string>();
 
-  RandomRunResult result{.violations = city.drain_and_check(
-                             [&] { return workload.get_accounting().describe_imbalance(); }),
+  const auto describe_imbalance = [&]() -> std::string {
+    if (level_editor && !level_editor->is_complete()) return "a shard lacks the latest level";
+    return workload.get_accounting().describe_imbalance();
+  };
+  RandomRunResult result{.violations = city.drain_and_check(describe_imbalance),
                          .fault_description = faults.get_description()};
   for (const ShardId shard : city.list_shards()) {
     boost::hash_combine(result.log_hash, city.get_log(shard).get_log_hash());

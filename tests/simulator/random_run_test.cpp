@@ -56,6 +56,7 @@ TEST_P(RandomFaultsTest, ViolateNoPromise) {
                                  "script",
                                  "script_timer",
                                  "chat",
+                                 "level_edit",
                                  "claim_key"};
   if (GetParam() > 1) {
     names.insert(names.end(), {"seal", "sealing_wake", "imported_root", "imported_coupling",
