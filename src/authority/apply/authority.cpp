@@ -52,17 +52,23 @@ void pack_dormant_groups(const ApplyResult& result, ObjectStore& store) {
   store.pack_dormant_groups(candidate_ids);
 }
 
+// The first leader's time identifies the city, so it moves to index 0 before its eviction.
+void add_leader_start(LogIndex index, std::int64_t wall_time_us, ShardMetadata& metadata) {
+  auto& starts = metadata.leader_starts;
+  starts[index] = wall_time_us;
+  if (starts.size() == max_leader_start_count &&
+      Rules{metadata.rules_version}.keeps_first_leader_start)
+    starts.try_emplace(LogIndex{}, starts.begin()->second);
+  if (starts.size() > max_leader_start_count) starts.erase(starts.upper_bound(LogIndex{}));
+}
+
 }  // namespace
 
 ApplyResult Authority::apply(LogIndex index, const proto::Record& record) {
   state_.metadata.index = index;
   state_.metadata.world_time_us =
       std::clamp(record.world_time_us(), state_.metadata.world_time_us, max_world_time_us);
-  if (record.is_leader_start()) {
-    auto& starts = state_.metadata.leader_starts;
-    starts[index] = record.wall_time_us();
-    if (starts.size() > max_leader_start_count) starts.erase(starts.begin());
-  }
+  if (record.is_leader_start()) add_leader_start(index, record.wall_time_us(), state_.metadata);
   ApplyResult result;
   try {
     dispatch(record, result);

@@ -221,6 +221,16 @@ std::set<ObjectId> list_offered_items_without_subject(const Content& content,
   return items;
 }
 
+bool has_reference(const proto::Value& value, const std::set<ObjectId>& characters) {
+  return characters.contains(ObjectId{value.object()}) ||
+         std::ranges::any_of(
+             value.list().elements(),
+             [&](const auto& element) { return has_reference(element, characters); }) ||
+         std::ranges::any_of(value.table().fields(), [&](const auto& field) {
+           return has_reference(field.value(), characters);
+         });
+}
+
 std::set<ObjectId> list_subjects(const Content& content, const Object& object) {
   std::set<ObjectId> subjects;
   visit_fields(content, read_type_name(*object.data), [&](const proto::FieldDefinition& field) {

@@ -15,6 +15,8 @@ namespace nimbara::game {
 // Returns the items of which a received offer has a personal field, but not that field's subject.
 [[nodiscard]] std::set<ObjectId> list_offered_items_without_subject(const Content& content,
                                                                     const Object& object);
+// Returns whether `value` names one of `characters`, at any depth.
+[[nodiscard]] bool has_reference(const proto::Value& value, const std::set<ObjectId>& characters);
 // Returns the characters that the object's `personal_to` fields name.
 [[nodiscard]] std::set<ObjectId> list_subjects(const Content& content, const Object& object);
 

@@ -158,6 +158,30 @@ std::int64_t find_later_ban_expiry(const ConsoleImporter& importer, const SavedA
   return expiry_us;
 }
 
+// A restriction in `state` concerns a new user if that has the erasure, whatever the clocks say.
+history::ErasureList select_unapplied_erasures(history::ErasureList erasures,
+                                               const history::CityState& state) {
+  const auto& keys = state.get_shards().front().authority.get_state().keys;
+  std::erase_if(erasures, [&](const auto& erasure) {
+    return !keys.has_key(erasure.first.id) && state.locate_object(erasure.first.id);
+  });
+  return erasures;
+}
+
+// The restriction of an account that was erased earlier concerns a new user of that name.
+bool is_erased_later(const history::ErasureList& erasures, const std::string& user_key,
+                     const AccessRestriction& restriction, std::int64_t backup_end_us) {
+  const std::uint32_t checksum =
+      history::compute_account_checksum(parse_account_key(user_key).value_or(AccountKey{}).account);
+  const std::int64_t time_us =
+      std::max(restriction.ban_expiry_us != 0 ? restriction.ban_time_us : 0,
+               restriction.revokes_allowlisting ? restriction.removal_time_us : 0);
+  return std::ranges::any_of(erasures, [&](const auto& erasure) {
+    return erasure.first.account_checksum == checksum &&
+           erasure.second > std::min(time_us, backup_end_us);
+  });
+}
+
 constexpr std::array scope_lists{&Scope::actions, &Scope::events};
 
 // Returns the union of the scopes that the cluster has replaced, if it has replaced any.
@@ -233,7 +257,8 @@ AccessRestrictions find_later_restrictions(ConsoleImporter importer,
                                            const std::vector<BackupChain>& chains,
                                            const proto::BackupManifest& cut,
                                            const history::CityState& restored_state,
-                                           std::int64_t cut_time_us) {
+                                           std::int64_t cut_time_us,
+                                           const history::ErasureList& erasures) {
   const std::int64_t now_us = history::to_time_us(WallTime::clock::now());
   const AccessTable restored = read_access_table(restored_state);
   AccessTable restricted = restored;
@@ -252,9 +277,11 @@ AccessRestrictions find_later_restrictions(ConsoleImporter importer,
         is_restored_cluster ? AccessSnapshot{restored, cut_time_us}
                             : read_first_access(cluster.chains, /*includes_increments=*/false);
     if (!earlier) continue;
+    history::ErasureList unapplied_erasures;
     // The staff log names characters by id, and only the final state has all of them.
     const auto read_table = [&](const history::CityState& state) {
       const Authority& directory = state.get_shards().front().authority;
+      unapplied_erasures = select_unapplied_erasures(erasures, state);
       AccessTable table = read_access_table(state);
       for (const auto& [key, access] : restored) {
         const ObjectId target = find_command_target(directory, key);
@@ -285,7 +312,10 @@ AccessRestrictions find_later_restrictions(ConsoleImporter importer,
     for (auto& [key, restriction] : find_restrictions(earlier->table, later->table, now_us)) {
       if (restriction.ban_time_us == 0) restriction.ban_time_us = later->time_us;
       if (restriction.removal_time_us == 0) restriction.removal_time_us = later->time_us;
-      restriction.restrict_access(restricted[key]);
+      if (!is_erased_later(unapplied_erasures, key, restriction,
+                           chains.back().files.back().get_manifest().end_time_us())) {
+        restriction.restrict_access(restricted[key]);
+      }
     }
   }
   return find_restrictions(restored, restricted, now_us);

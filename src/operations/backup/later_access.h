@@ -9,6 +9,7 @@
 #include "operations/backup/console_copy.h"
 #include "operations/backup/later_restrictions.h"
 #include "operations/console/members.h"
+#include "operations/history/service/erasure_list.h"
 
 namespace nimbara::backup {
 
@@ -18,12 +19,13 @@ struct MemberChanges {
       narrowed_names;  // The names of the integrations that have lost a part of the scope.
 };
 
-// In both, `cut` is a manifest of the restored chain.
+// In both, `cut` is a manifest of the restored chain. An erased user has no restriction.
 [[nodiscard]] AccessRestrictions find_later_restrictions(ConsoleImporter importer,
                                                          const std::vector<BackupChain>& chains,
                                                          const proto::BackupManifest& cut,
                                                          const history::CityState& restored_state,
-                                                         std::int64_t cut_time_us);
+                                                         std::int64_t cut_time_us,
+                                                         const history::ErasureList& erasures);
 [[nodiscard]] MemberChanges restrict_members(storage::FileSystem& file_system,
                                              const std::vector<BackupChain>& chains,
                                              const proto::BackupManifest& cut,

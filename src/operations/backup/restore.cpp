@@ -231,21 +231,6 @@ history::ErasureList read_city_erasures(const RestoreOptions& options,
       history::get_city_start(state.get_shards().front().authority.get_metadata().leader_starts));
 }
 
-// The restriction of an account that was erased earlier concerns a new user of that name.
-void drop_erased_accounts(const history::ErasureList& erasures, std::int64_t backup_end_us,
-                          AccessRestrictions& restrictions) {
-  std::erase_if(restrictions, [&](const auto& restriction) {
-    const std::uint32_t checksum = history::compute_account_checksum(
-        parse_account_key(restriction.first).value_or(AccountKey{}).account);
-    const std::int64_t time_us =
-        std::max(restriction.second.ban_time_us, restriction.second.removal_time_us);
-    const std::int64_t latest_us = time_us == 0 ? backup_end_us : std::min(time_us, backup_end_us);
-    return std::ranges::any_of(erasures, [&](const auto& erasure) {
-      return erasure.first.account_checksum == checksum && erasure.second > latest_us;
-    });
-  });
-}
-
 // Also sets the indexes, districts and history_gap_count of `result`.
 void write_replicas(storage::FileSystem& file_system, const RestoreOptions& options,
                     const ClusterDirectory& directory, const Deployment& deployment,
@@ -316,10 +301,7 @@ RestoreResult write_cluster_data(storage::FileSystem& file_system,
   if (time_us) {
     result.later_restrictions =
         find_later_restrictions(ConsoleImporter(file_system, console_directory), chains, manifest,
-                                state, result.latest_time_us);
-    drop_erased_accounts(read_city_erasures(options, state),
-                         chains.back().files.back().get_manifest().end_time_us(),
-                         result.later_restrictions);
+                                state, result.latest_time_us, read_city_erasures(options, state));
   }
   const AccessRestrictions restrictions =
       options.lifts_later_restrictions ? AccessRestrictions() : result.later_restrictions;

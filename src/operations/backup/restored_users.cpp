@@ -4,6 +4,7 @@
 #include "game/transaction/objects.h"
 #include "operations/backup/later_restrictions.h"
 #include "operations/backup/state_erasure.h"
+#include "protocol/codec/accounts.h"
 #include "protocol/codec/user_rows.h"
 
 namespace nimbara::backup {
@@ -57,15 +58,30 @@ history::ErasureList list_further_erasures(const history::ErasureList& erasures,
                                            std::int64_t cut_time_us) {
   const AuthorityState& directory = state.get_shards().front().authority.get_state();
   history::ErasureList further_erasures;
-  for (const auto& [character, time_us] : erasures) {
-    const std::optional<std::string> account = find_account_name(directory, character.id);
-    if (!account || !erased_characters.contains(character.id) || !has_user(directory, character.id))
-      continue;
-    for (const ObjectId id : read_account(directory, *account).characters) {
+  const auto add_account = [&](const std::string& account, const auto& erasure) {
+    for (const ObjectId id : read_account(directory, account).characters) {
       if (erased_characters.contains(id)) continue;
-      further_erasures[{id, history::compute_account_checksum(*account), character.city_start_us}] =
-          std::max(time_us, cut_time_us);
+      history::ErasedCharacter character = erasure.first;
+      character.id = id;
+      further_erasures[character] = std::max(erasure.second, cut_time_us);
     }
+  };
+  std::map<std::uint64_t, const history::ErasureList::value_type*> later_erasures;  // By hash.
+  for (const auto& erasure : erasures) {
+    const auto& [character, time_us] = erasure;
+    if (!erased_characters.contains(character.id)) {
+      if (character.account_hash != 0 && time_us > cut_time_us)
+        later_erasures[character.account_hash] = &erasure;
+    } else if (has_user(directory, character.id)) {
+      add_account(find_account_name(directory, character.id).value_or(""), erasure);
+    }
+  }
+  if (later_erasures.empty()) return further_erasures;
+  // The account may have registered both here and, with another id, in the restored city.
+  for (const ObjectId id : directory.keys.sample_owners(account_key_prefix, SIZE_MAX, SIZE_MAX)) {
+    const std::string account = find_account_name(directory, id).value_or("");
+    const auto erasure = later_erasures.find(history::compute_account_hash(account));
+    if (erasure != later_erasures.end()) add_account(account, *erasure->second);
   }
   return further_erasures;
 }

@@ -130,7 +130,9 @@ void CityReader::require_current_state() const {
   require_reachable_city();
   for (const ShardStatus& shard : status.shards) require_caught_up(shard, shard.applied_index);
   if (status.is_stalled) {
-    throw ApiError(ErrorStatus::unavailable, "the history waits for a shard that does not answer");
+    throw ApiError(
+        ErrorStatus::unavailable,
+        "the history waits for a shard that does not answer, or for an erasure's rewrite");
   }
   await_recent_state(*service_, [](const std::vector<ShardStatus>& shards) {
     return std::ranges::max(shards, {}, &ShardStatus::applied_age).applied_age;

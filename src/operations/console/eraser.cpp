@@ -32,16 +32,6 @@ constexpr int max_offered_item_count = 512;
 constexpr int max_migration_pass_count = 4;
 constexpr auto eraser_name = "local:console";
 
-bool has_reference(const proto::Value& value, const std::set<ObjectId>& characters) {
-  return characters.contains(ObjectId{value.object()}) ||
-         std::ranges::any_of(
-             value.list().elements(),
-             [&](const auto& element) { return has_reference(element, characters); }) ||
-         std::ranges::any_of(value.table().fields(), [&](const auto& field) {
-           return has_reference(field.value(), characters);
-         });
-}
-
 // A migration may make any saved reference the subject of a personal field.
 bool may_become_personal(const game::Content& content, const std::set<ObjectId>& characters,
                          const Object& object) {
@@ -53,7 +43,7 @@ bool may_become_personal(const game::Content& content, const std::set<ObjectId>&
   }
   const auto has_subject = [&](const auto& section) {
     return std::ranges::any_of(section.fields(), [&](const proto::Field& field) {
-      return has_reference(field.value(), characters);
+      return game::has_reference(field.value(), characters);
     });
   };
   return has_subject(game::get_public_state(*object.data)) ||
@@ -138,7 +128,7 @@ void Eraser::start_marked_erasures() {
         unlisted_characters_.insert(id);
         const std::optional<std::string> account = find_account_name(directory, id);
         if (!account || !previous_characters.contains(id)) continue;
-        list[{id, history::compute_account_checksum(*account)}] =
+        list[history::make_erased_character(id, *account)] =
             history::to_time_us(WallTime::clock::now());
       }
     }

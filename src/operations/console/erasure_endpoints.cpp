@@ -6,16 +6,15 @@ namespace nimbara::console {
 namespace {
 
 constexpr Duration completion_poll_interval = 50ms;
-constexpr Duration registration_timeout = 5s;
 
-// Waits until the console has every registration that was confirmed before the call.
-void wait_for_registrations(const Backend& backend, Instant deadline) {
+// Waits until the console has every registration that was confirmed before the call. Returns false
+// at `deadline`.
+bool wait_for_registrations(const Backend& backend, Instant deadline) {
   for (const Instant start = Instant::clock::now();;
        std::this_thread::sleep_for(completion_poll_interval)) {
     const Instant now = Instant::clock::now();
-    if (backend.history.get_status().shards.at(0).applied_age < now - start) return;
-    if (now >= deadline)
-      throw ApiError(ErrorStatus::unavailable, "the console has not caught up with shard 0");
+    if (backend.history.get_status().shards.at(0).applied_age < now - start) return true;
+    if (now >= deadline) return false;
   }
 }
 
@@ -33,7 +32,8 @@ Operation save_operation(Backend& backend, const ApiRequest& request,
 HttpResponse erase_account(Backend& backend, const ApiRequest& request) {
   const std::string account = request.arguments["account"];
   backend.city.require_current_state();
-  wait_for_registrations(backend, request.deadline);
+  if (!wait_for_registrations(backend, request.deadline))
+    throw ApiError(ErrorStatus::unavailable, "the console has not caught up with shard 0");
   std::set<ObjectId> characters{backend.city.resolve_account(account)};
   const std::optional<proto::AccountReply> reply =
       backend.administrator.mark_erasure(account, request.arguments["ends_ban"], request.deadline);
@@ -44,11 +44,10 @@ HttpResponse erase_account(Backend& backend, const ApiRequest& request) {
   if (reply->character() != 0) characters = {ObjectId{reply->character()}};
   for (const std::uint64_t id : reply->other_characters()) characters.insert(ObjectId{id});
   Operation operation = save_operation(backend, request, characters, success_result);
-  wait_for_registrations(backend, Instant::clock::now() + registration_timeout);
   history::ErasureList list;
   for (const ObjectId id : characters)
-    list[{id, history::compute_account_checksum(account)}] = operation.time_us;
-  backend.history.start_erasures(list);
+    list[history::make_erased_character(id, account)] = operation.time_us;
+  if (wait_for_registrations(backend, request.deadline)) backend.history.start_erasures(list);
 
   for (; Instant::clock::now() < request.deadline;
        std::this_thread::sleep_for(completion_poll_interval)) {

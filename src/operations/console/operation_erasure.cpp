@@ -1,6 +1,7 @@
 // OperationLog::erase_personal_data.
 #include <nlohmann/json.hpp>
 
+#include "game/actions/erasure.h"
 #include "operations/console/operation_log.h"
 #include "protocol/codec/accounts.h"
 
@@ -37,6 +38,11 @@ class OperationRedactor {
     const bool is_subject_erased =
         characters_.contains(subject) || names.contains("account") ||
         (subject == ObjectId{} && (names.contains("object") || names.contains("target")));
+    if (game::has_reference(action.script().arguments(), characters_)) {
+      names.insert("arguments");
+      action.mutable_script()->clear_arguments();
+      operation.detail.clear();
+    }
     if (!is_subject_erased && !is_target_erased && names.empty()) return false;
 
     if (is_subject_erased) arguments = nlohmann::json::object();

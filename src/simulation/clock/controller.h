@@ -24,8 +24,10 @@ struct Controller {
   std::map<std::uint64_t, proto::Input> actions;  // By sequence; none has been applied.
   std::optional<proto::Input> deferred_login;     // Or a logout, while the character is locked.
   std::optional<proto::Input> deferred_user_copy;
-  Instant login_deferral_time;      // Since when deferred_login is a login.
-  bool has_applied_action = false;  // In this partition.
+  std::optional<proto::Input> deferred_revocation;  // Or a cancellation.
+  bool is_expiry_deferred = false;                  // The input timeout has passed.
+  Instant login_deferral_time;                      // Since when deferred_login is a login.
+  bool has_applied_action = false;                  // In this partition.
   // While it is positive, the leader may not know the character's position after a teleport.
   std::uint32_t reposition_step_count = 0;
   // The steps with a new move for which a refused report is no violation, because the servers have
@@ -35,6 +37,7 @@ struct Controller {
 
   void mark_input(Instant now) {
     has_new_input = true;
+    is_expiry_deferred = false;
     last_input_time = now;
   }
   void mark_repositioned() { reposition_step_count = max_unsaved_step_count + 1; }

@@ -101,8 +101,9 @@ bool InputProcessor::handle_input(proto::Input& input) {
   if (input.has_revocation() || input.has_user_copy() || cancelled_nonce != 0) {
     if (!writer_.is_locked(character)) {
       change_login(id, controller, input);
-    } else if (input.has_user_copy()) {
-      controller.deferred_user_copy = std::move(input);
+    } else {
+      (input.has_user_copy() ? controller.deferred_user_copy : controller.deferred_revocation) =
+          std::move(input);
     }
     return true;
   }
@@ -148,8 +149,9 @@ std::vector<ObjectId> InputProcessor::expire_characters(
       if (character.data->links().empty() && now - controller.last_input_time >= dormancy_delay) {
         idle_ids.push_back(id);
       }
-    } else if (is_silent(character, controller) && !writer_.is_locked(character)) {
-      change_login(id, controller, {});
+    } else if (is_silent(character, controller)) {
+      controller.is_expiry_deferred = writer_.is_locked(character);
+      if (!controller.is_expiry_deferred) change_login(id, controller, {});
     }
   }
   return idle_ids;

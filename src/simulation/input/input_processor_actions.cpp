@@ -119,9 +119,12 @@ void InputProcessor::append_pins(std::vector<PartyPin*>& pins) {
 std::optional<proto::Input> InputProcessor::resume_character(ObjectId id) {
   const auto entry = controllers_.find(id);
   if (entry == controllers_.end()) return std::nullopt;
-  // The character's actions may lend it again, and must not keep a ban from it.
+  // The character's actions may lend it again, and must not keep a ban or a logout from it.
   if (const auto copy = std::exchange(entry->second.deferred_user_copy, {}))
     change_login(id, entry->second, *copy);
+  if (const auto revocation = std::exchange(entry->second.deferred_revocation, {}))
+    change_login(id, entry->second, *revocation);
+  if (std::exchange(entry->second.is_expiry_deferred, false)) change_login(id, entry->second, {});
   wait_tracker_.erase_later_waits(id);
   std::optional<proto::TargetReply> reply;
   if (const auto wait = waits_.find(id); wait != waits_.end()) {

@@ -5,7 +5,10 @@
 
 #include <fstream>
 
+#include "authority/apply/authority.h"
+#include "protocol/codec/rules_version.h"
 #include "tests/support/temporary_directory.h"
+#include "tests/support/world_definition.h"
 
 namespace nimbara::history {
 namespace {
@@ -73,6 +76,30 @@ TEST(ErasureListTest, SelectsTheErasuresOfOneCity) {
   EXPECT_THAT(select_ids({200, /*is_exact=*/true}), testing::ElementsAre(2, 5));
   EXPECT_THAT(select_ids({200, /*is_exact=*/false}), testing::ElementsAre(1, 2, 4, 5));
   EXPECT_THAT(select_ids({}), testing::ElementsAre(1, 2, 3, 4, 5));
+}
+
+TEST(ErasureListTest, CityKeepsItsStartAfterManyLeadersAndACheckpoint) {
+  Authority authority;
+  proto::Record creation;
+  *creation.mutable_create_world()->mutable_definition() = make_world_definition(100);
+  ASSERT_EQ(authority.apply(LogIndex{1}, creation).verdict, proto::VERDICT_ACCEPTED);
+  proto::Record activation;
+  activation.mutable_activate_rules()->set_version(newest_rules_version);
+  ASSERT_EQ(authority.apply(LogIndex{2}, activation).verdict, proto::VERDICT_ACCEPTED);
+
+  for (std::uint64_t index = 3; index < 3 * max_leader_start_count; ++index) {
+    proto::Record record;
+    record.set_is_leader_start(true);
+    record.set_wall_time_us(static_cast<std::int64_t>(100 * index));
+    record.mutable_move_cursor();
+    std::ignore = authority.apply(LogIndex{index}, record);
+    ASSERT_EQ(get_city_start(authority.get_metadata().leader_starts), (CityStart{300, true}))
+        << index;
+  }
+
+  const Authority restored(authority.take_snapshot().to_packed_proto());
+  EXPECT_EQ(get_city_start(restored.get_metadata().leader_starts), (CityStart{300, true}));
+  EXPECT_EQ(restored.get_metadata().leader_starts.size(), max_leader_start_count);
 }
 
 }  // namespace

@@ -19,7 +19,7 @@ using LeaderStart = std::pair<LogIndex, std::int64_t>;
 std::optional<LeaderStart> find_leader_start(const std::map<LogIndex, std::int64_t>& starts,
                                              LogIndex index) {
   const auto next = starts.upper_bound(index);
-  if (next != starts.begin()) return *std::prev(next);
+  if (next != starts.upper_bound(LogIndex{})) return *std::prev(next);
   return starts.size() < max_leader_start_count ? std::optional(LeaderStart()) : std::nullopt;
 }
 

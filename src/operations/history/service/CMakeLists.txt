@@ -1,4 +1,4 @@
-nimbara_add_library(history_service nimbara_authority_apply nimbara_authority_state nimbara_core
+nimbara_add_library(history_service nimbara_assets nimbara_authority_apply nimbara_authority_state nimbara_core
   nimbara_game_actions nimbara_history_database nimbara_history_follower nimbara_http nimbara_log_store
   nimbara_monitoring nimbara_net nimbara_objects nimbara_protocol nimbara_storage CLI11::CLI11
   nlohmann_json::nlohmann_json OpenSSL::Crypto tomlplusplus::tomlplusplus)

@@ -8,9 +8,11 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
+#include <boost/endian/conversion.hpp>
 #include <charconv>
 #include <sstream>
 
+#include "assets/hash.h"
 #include "authority/state/authority_state.h"
 #include "net/files.h"
 #include "operations/history/database/time_text.h"
@@ -58,7 +60,8 @@ void append_text(const std::filesystem::path& file, const std::string& text) {
 
 CityStart get_city_start(const std::map<LogIndex, std::int64_t>& leader_starts) {
   if (leader_starts.empty()) return {};
-  return {leader_starts.begin()->second, leader_starts.size() < max_leader_start_count};
+  const auto& [index, time_us] = *leader_starts.begin();
+  return {time_us, index == LogIndex{} || leader_starts.size() < max_leader_start_count};
 }
 
 ErasureList select_city_erasures(ErasureList list, CityStart city) {
@@ -73,6 +76,10 @@ ErasureList select_city_erasures(ErasureList list, CityStart city) {
 
 std::uint32_t compute_account_checksum(std::string_view account) {
   return storage::compute_checksum(account);
+}
+
+std::uint64_t compute_account_hash(std::string_view account) {
+  return boost::endian::load_big_u64(assets::compute_hash(account).data());
 }
 
 ErasureList read_erasure_list(const std::filesystem::path& file) {
@@ -91,14 +98,17 @@ ErasureList read_erasure_list(const std::filesystem::path& file) {
     std::uint64_t id = 0;
     std::string checksum;
     std::string city;
+    std::string hash;
     if (!(words >> time)) continue;
     try {
-      if (std::string rest; !(words >> id >> checksum) || words >> city >> rest)
-        throw std::invalid_argument("expected one TIME ID CHECKSUM [CITY] on each line, in UTF-8");
+      if (std::string rest; !(words >> id >> checksum) || words >> city >> hash >> rest)
+        throw std::invalid_argument(
+            "expected one TIME ID CHECKSUM [CITY [HASH]] on each line, in UTF-8");
       const ErasedCharacter character{
           ObjectId{id}, parse_hexadecimal<std::uint32_t>("CHECKSUM", checksum),
           city.empty() ? 0
-                       : static_cast<std::int64_t>(parse_hexadecimal<std::uint64_t>("CITY", city))};
+                       : static_cast<std::int64_t>(parse_hexadecimal<std::uint64_t>("CITY", city)),
+          hash.empty() ? 0 : parse_hexadecimal<std::uint64_t>("HASH", hash)};
       list[character] = parse_time(time, WallTime::clock::now());
     } catch (const std::invalid_argument& error) {
       throw std::runtime_error(fmt::format("{}:{}: {}", file.string(), number, error.what()));
@@ -115,8 +125,9 @@ void extend_erasure_list(const std::filesystem::path& file, const ErasureList& a
     // A line starts with its newline, so it never continues a line that an editor has saved.
     text += fmt::format("\n{} {} {:08x}", format_time(time_us), to_number(character.id),
                         character.account_checksum);
-    if (character.city_start_us != 0)
-      text += fmt::format(" {:016x}", static_cast<std::uint64_t>(character.city_start_us));
+    if (character.city_start_us == 0) continue;
+    text += fmt::format(" {:016x}", static_cast<std::uint64_t>(character.city_start_us));
+    if (character.account_hash != 0) text += fmt::format(" {:016x}", character.account_hash);
   }
   // Release 0.5.0 has created it with the default mode. Only its owner can change that.
   std::ignore = ::chmod(file.c_str(), list_file_mode);

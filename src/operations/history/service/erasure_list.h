@@ -1,5 +1,5 @@
 // The list of erased characters, in a cluster directory and beside its backups. Each line is
-// "TIME ID CHECKSUM [CITY]".
+// "TIME ID CHECKSUM [CITY [HASH]]".
 #pragma once
 
 #include <filesystem>
@@ -14,6 +14,8 @@ struct ErasedCharacter {
   // A restored city may give the same id to another user, who must stay.
   std::uint32_t account_checksum = 0;
   std::int64_t city_start_us = 0;  // The exact CityStart of its city; 0 if that was unknown.
+  // Unlike the checksum, it identifies the account without the id. It is saved only with the city.
+  std::uint64_t account_hash = 0;
 
   auto operator<=>(const ErasedCharacter&) const = default;
 };
@@ -32,6 +34,11 @@ struct CityStart {
 // Drops the erasures that can't belong to the city.
 [[nodiscard]] ErasureList select_city_erasures(ErasureList list, CityStart city);
 [[nodiscard]] std::uint32_t compute_account_checksum(std::string_view account);
+[[nodiscard]] std::uint64_t compute_account_hash(std::string_view account);
+[[nodiscard]] inline ErasedCharacter make_erased_character(ObjectId id, std::string_view account,
+                                                           std::int64_t city_start_us = 0) {
+  return {id, compute_account_checksum(account), city_start_us, compute_account_hash(account)};
+}
 
 [[nodiscard]] inline std::filesystem::path get_erasure_file(
     const std::filesystem::path& directory) {

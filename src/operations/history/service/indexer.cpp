@@ -260,7 +260,7 @@ void Indexer::check_skipped_records(ShardId shard) {
   const ShardCursor& cursor = cursors_[shard];
   const auto& starts = state_.get_shard(shard).authority.get_metadata().leader_starts;
   const auto next = starts.upper_bound(cursor.log_index);
-  if (next != starts.begin() && std::prev(next)->second > cursor.time_us) {
+  if (next != starts.upper_bound(LogIndex{}) && std::prev(next)->second > cursor.time_us) {
     require_gap_at_cursor(shard);
   }
 }

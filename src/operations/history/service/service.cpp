@@ -424,7 +424,8 @@ void HistoryService::start_erasures(const ErasureList& additions) const {
     for (const auto& [character, time_us] : additions) {
       const std::int64_t registration_time_us = database.query_integer(fmt::format(
           "SELECT coalesce(max(time_us), 0) FROM keys WHERE object = {}", to_number(character.id)));
-      list[{character.id, character.account_checksum, city.is_exact ? city.time_us : 0}] =
+      list[{character.id, character.account_checksum, city.is_exact ? city.time_us : 0,
+            city.is_exact ? character.account_hash : 0}] =
           std::max({time_us, registration_time_us, metadata.lineage.last_record().wall_time_us()});
     }
   });
