@@ -41,6 +41,8 @@ void RacingUsers::start_operation() {
     refused_logins_.push_back(&city_.start_login(
         {.account = steady_account, .json = refused_claims}, steady_characters_[choice % 2]));
     erase_marked_characters();
+    send_command(
+        {}, fmt::format("allowlist {{ is_enabled: true }} account: 'listed-{}'", draw_index(16)));
   } else if (choice < 6) {
     city_.start_request(account, "create { name: 'Kim' }");
   } else if (choice < 10) {

@@ -1,4 +1,4 @@
-// Users whose logins, cancellations, creations, deletions, bans and erasures race.
+// Users whose logins, cancellations, creations, deletions, bans, allowlistings and erasures race.
 #pragma once
 
 #include "tests/simulator/user_model.h"

@@ -155,8 +155,9 @@ class UserModel {
     const ObjectId target{get_field(payload, "target").object()};
     const std::int64_t sequence = get_field(payload, "action_sequence").integer();
     const std::string& command = get_field(payload, "command").text();
-    User& user = users_.at(accounts_.at(target));
     running_commands_.insert(sequence);
+    if (command == "allowlist") return;  // It names an account instead of a target.
+    User& user = users_.at(accounts_.at(target));
     if (command == "ban") user.last_ban_sequence = sequence;
     if (command == "erase") {
       const bool is_marked = get_field(payload, "reason").text() == marked_erasure_reason;
@@ -176,6 +177,8 @@ class UserModel {
     const std::string& command = get_field(payload, "command").text();
     User& user = users_.at(accounts_.at(target));
     expect(running_commands_.erase(sequence) == 1, "command {} has a second outcome", sequence);
+    expect(command != "allowlist" || get_field(payload, "result").integer() == proto::RESULT_OK,
+           "allowlist {} fails", sequence);
     if (command == "undelete") --undeletion_counts_[target];
     if (command != "ban" || user.may_lose_ban) return;
     const bool is_confirmed = get_field(payload, "result").integer() == proto::RESULT_OK;

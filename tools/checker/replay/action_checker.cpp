@@ -81,6 +81,8 @@ void ActionChecker::check_action(const proto::Transaction& transaction, const Ef
   }
   proto::Action action;
   if (!action.ParseFromString(transaction.arguments())) action.Clear();
+  // A staff command that names an account is saved without its arguments.
+  if (transaction.action() == "staff" && transaction.arguments().empty()) action.mutable_staff();
   const Ruling ruling = make_ruling(actor, action);
   const bool has_succeeded = result->code() == proto::RESULT_OK;
   if (has_succeeded && !ruling.unmet_precondition.empty()) {
