@@ -14,7 +14,7 @@ existed, but their state had to survive a handoff and a takeover.
 Two additions to the validator serve honest clients. If the straight line fails, it walks the capsule along the ground, because late reports cut
 a crest. A vehicle may leave a ramp at its climb rate, which is the lesser of what the slope and the reports show.
 
-In 40 simulated runs at a round trip of 150 ms, 56 of 242,598 honest reports were refused (0.023%). Their causes were not traced.
+In 40 simulated runs at a round trip of 150 ms, 56 of 242,598 honest reports were refused (0.023%). [A later trace](bugs/honest-vehicle-reports-refused.md) found the causes.
 
 ## Cost
 

@@ -31,6 +31,11 @@ void allow_launch(ReportState& state, std::int32_t ground_height, double speed_m
   state.fall_speed = std::min(state.fall_speed, fall_speed);
 }
 
+std::optional<Ground> find_walkable_support(const LocalGeometry& geometry, Vector3 position) {
+  const auto ground = geometry.find_support(position, support_depth, support_radius);
+  return ground && ground->is_walkable ? ground : std::nullopt;
+}
+
 double get_slope_rise(const Ground& ground, Vector3 displacement) {
   return -(ground.normal.x * displacement.x + ground.normal.y * displacement.y) / ground.normal.z;
 }
@@ -42,36 +47,48 @@ double get_climb_speed_mps(const ReportLimits& limits, Vector3 displacement, dou
          std::max(to_seconds(limits.step_duration), to_meters(length) / limits.max_speed_mps);
 }
 
-// Few reports of a fast vehicle, or none, lie on a short ramp, so they understate its climb. This
-// measures the ground under the way to `end`. A slope counts if it is longer than a kerb's bevel.
-void allow_ramp_launch(const LocalGeometry& geometry, const ReportLimits& limits, Vector3 end,
-                       ReportState& state) {
+// A fast vehicle can touch the ground, or cross a whole ramp, between two reports. This measures
+// the ground under its way to `end`. A slope counts if it is longer than a kerb's bevel.
+void allow_launch_on_the_way(const LocalGeometry& geometry, const ReportLimits& limits, Vector3 end,
+                             ReportState& state) {
   constexpr double min_ramp_length = 0.75 * quanta_per_meter;
   constexpr int window_sample_count = 3;
   constexpr double sample_distance = min_ramp_length / window_sample_count;
   const Vector3 displacement = end - state.position;
   const double length = get_distance({}, {displacement.x, displacement.y, 0});
-  if (displacement.z <= 0 || get_climb_speed_mps(limits, displacement, length) <= jump_speed_mps)
+  if (length < sample_distance || (displacement.z <= 0 && find_walkable_support(geometry, end)))
     return;
-  std::vector<std::optional<Ground>> samples;  // From `end` backwards, to before the start.
-  while (sample_distance * static_cast<double>(samples.size()) <= length + min_ramp_length) {
-    const double fraction = 1 - sample_distance * static_cast<double>(samples.size()) / length;
-    samples.push_back(geometry.find_ground(
-        state.position + to_displacement(to_vector(displacement) * fraction), step_height));
-  }
-  for (std::size_t index = samples.size(); index-- > window_sample_count;) {
-    const std::optional<Ground>& foot = samples[index];
-    const std::optional<Ground>& top = samples[index - window_sample_count];
-    if (!foot || !top || !foot->is_walkable || !top->is_walkable) continue;
+  ReportState launched = state;
+  const auto add_launch = [&](const Ground& ground, double speed_mps) {
+    const std::int32_t max_height = launched.max_height;
+    allow_launch(launched, ground.height, speed_mps);
+    launched.max_height = std::max(launched.max_height, max_height);
+  };
+  // A ramp may have begun before the previous report.
+  std::vector<std::optional<Ground>> samples;
+  Vector3 first_position;
+  for (int index = static_cast<int>((length + min_ramp_length) / sample_distance); index >= 0;
+       --index) {
+    const double fraction = 1 - sample_distance * index / length;
+    const Vector3 position = state.position + to_displacement(to_vector(displacement) * fraction);
+    if (samples.empty()) first_position = position;
+    std::optional<Ground>& top = samples.emplace_back(geometry.find_ground(position, step_height));
+    if (top && !top->is_walkable) top.reset();
+    if (!top || fraction < 0) continue;
+    if (position.z - top->height <= support_depth) add_launch(*top, jump_speed_mps);
+    if (samples.size() <= window_sample_count) continue;
+    const std::optional<Ground>& foot = samples[samples.size() - 1 - window_sample_count];
+    if (!foot) continue;
     const double speed_mps = get_climb_speed_mps(
         limits, displacement,
         std::min({get_slope_rise(*foot, displacement), get_slope_rise(*top, displacement),
                   (top->height - foot->height) * length / min_ramp_length}));
-    if (speed_mps <= jump_speed_mps) continue;
-    const std::int32_t max_height = state.max_height;
-    allow_launch(state, top->height, speed_mps);
-    state.max_height = std::max(state.max_height, max_height);
+    if (speed_mps > jump_speed_mps) add_launch(*top, speed_mps);
   }
+  // A face may be inside a wall, around which a detour leads.
+  const Vector3 center{0, 0, core_capsule.upper_height};
+  if (launched != state && !geometry.cast_ray(first_position + center, end + center))
+    state = launched;
 }
 
 // Returns whether the body's capsule touches something that it would approach by sinking.
@@ -116,9 +133,30 @@ Violation check_passage(const LocalGeometry& geometry, Vector3 start, std::int32
   return has_free_passage(geometry, start, end) ? Violation::none : Violation::obstructed;
 }
 
-std::optional<Ground> find_walkable_support(const LocalGeometry& geometry, Vector3 position) {
-  const auto ground = geometry.find_support(position, support_depth, support_radius);
-  return ground && ground->is_walkable ? ground : std::nullopt;
+// Within one step a fast vehicle can round a pillar. Pays for the longer way and returns true if
+// one corner suffices to reach `end`.
+bool try_wide_detour(const LocalGeometry& geometry, Vector3 end, ReportState& state) {
+  const Vector3 start = state.position;
+  const auto measure_length = [](Vector3 first, Vector3 second) {
+    return get_distance(first, {second.x, second.y, first.z});
+  };
+  const double length = measure_length(start, end);
+  const glm::dvec3 side{start.y - end.y, end.x - start.x, 0};
+  for (const double width_m : {0.35, -0.35, 0.7, -0.7, 1.1, -1.1}) {
+    const double width = width_m * quanta_per_meter;
+    if (length < std::abs(width)) break;
+    for (const double fraction : {0.5, 0.2, 0.8}) {
+      const Vector3 corner = level::interpolate_position(start, end, fraction) +
+                             to_displacement(side * (width / length));
+      const double detour_length = measure_length(start, corner) + measure_length(corner, end);
+      if (detour_length > state.distance_allowance || !is_segment_free(geometry, start, corner) ||
+          !is_segment_free(geometry, corner, end))
+        continue;
+      state.distance_allowance -= static_cast<std::int32_t>(detour_length - length);
+      return true;
+    }
+  }
+  return false;
 }
 
 // After late reports, the straight line may cut a crest, or stairs may exceed the height limit.
@@ -187,10 +225,13 @@ Violation validate_report(const LocalGeometry& geometry, const ReportLimits& lim
        !crosses_axis(geometry, state.position, core_capsule.upper_height)))
     return Violation::obstructed;
   ReportState launched = state;
-  if (is_vehicle && !limits.can_fly) allow_ramp_launch(geometry, limits, position, launched);
+  if (is_vehicle && !limits.can_fly) allow_launch_on_the_way(geometry, limits, position, launched);
   const Violation violation = check_passage(
       geometry, state.position, limits.can_fly ? position.z : launched.max_height, position);
-  if (violation != Violation::none && !try_walk(geometry, position, launched)) return violation;
+  const bool can_take_detour = violation == Violation::obstructed && is_vehicle;
+  if (violation != Violation::none && !try_walk(geometry, position, launched) &&
+      !(can_take_detour && try_wide_detour(geometry, position, launched)))
+    return violation;
   state = launched;
   state.position = position;
   state.distance_allowance -= static_cast<std::int32_t>(distance);

@@ -246,7 +246,7 @@ class LevelCombatTest : public testing::TestWithParam<std::size_t> {
 };
 INSTANTIATE_TEST_SUITE_P(ShardCounts, LevelCombatTest, testing::Values(1, 4));
 
-TEST_P(LevelCombatTest, AtMostOneIn1000HonestReportsIsCorrected) {
+TEST_P(LevelCombatTest, NoHonestReportIsCorrected) {
   std::size_t report_count = 0;
   std::size_t refused_count = 0;
   for (std::uint64_t seed = 1; seed <= get_seed_count(1); ++seed) {
@@ -267,7 +267,7 @@ TEST_P(LevelCombatTest, AtMostOneIn1000HonestReportsIsCorrected) {
   }
   fmt::print("{} of {} reports were corrected\n", refused_count, report_count);
   EXPECT_GT(report_count, 5'000U);
-  EXPECT_LE(refused_count, report_count / 1'000);
+  EXPECT_EQ(refused_count, 0U);
 }
 
 TEST_P(LevelCombatTest, NoneOf10000CheatingReportsIsAdopted) {

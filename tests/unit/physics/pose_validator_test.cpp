@@ -149,6 +149,34 @@ TEST_F(PoseValidatorTest, VehicleJumpsOffAShortRampWhereverItsReportsLie) {
   }
 }
 
+TEST_F(PoseValidatorTest, VehicleJumpsFromGroundThatItTouchesBetweenTwoReports) {
+  limits_.max_speed_mps = 60;
+  add_profile({{-50, 10}, {50, 10}});
+  add_box(make_position(1, -5, 10), make_position(2, 5, 12));
+  state_ = {make_position(0, 0, 12.2), to_quanta(18), to_quanta(12.2), to_quanta(5)};
+  EXPECT_EQ(validate_report(get_geometry(), limits_, make_position(3, 0, 12.3), state_,
+                            /*is_vehicle=*/true),
+            Violation::none);
+}
+
+TEST_F(PoseValidatorTest, VehicleRoundsAPillarOfStackedBlocksButDoesNotClimbIt) {
+  limits_.max_speed_mps = 60;
+  add_profile({{-50, 10}, {50, 10}});
+  for (int z_m = 10; z_m < 30; ++z_m)
+    add_box(make_position(0, 0, z_m), make_position(1, 1, z_m + 1));
+  restart_at(make_position(0.64, 1.25, 10));
+  const auto report_vehicle = [&](Vector3 position) {
+    skip_step();
+    return validate_report(get_geometry(), limits_, position, state_, /*is_vehicle=*/true);
+  };
+  EXPECT_EQ(report_vehicle(make_position(-0.21, -0.17, 10)), Violation::none);
+  for (int step = 0; step < 2'000; ++step) {
+    report_vehicle({to_quanta(draw_number(-1, 2)), to_quanta(draw_number(-1, 2)),
+                    state_.position.z + to_quanta(draw_number(-0.3, 0.6))});
+    ASSERT_LT(to_meters(state_.position.z), 11.6);
+  }
+}
+
 TEST_F(PoseValidatorTest, ReportMayCutACornerButPassesNoPillar) {
   add_profile({{-50, 10}, {50, 10}});
   add_box(make_position(0, 0, 10), make_position(1, 1, 15));
