@@ -104,10 +104,23 @@ class StateEraser {
 void erase_personal_data(const std::set<ObjectId>& characters, proto::ShardState& state) {
   if (characters.empty()) return;
   const game::Content content(state.definition());
+  std::set<ObjectId> offered_items;    // As in StaffCommand.Erase.
+  std::set<ObjectId> ambiguous_items;  // An offer has their personal fields without the subjects.
+  std::set<ObjectId> foreign_items;    // Their subjects are other users.
   const auto erase_data = [&](const Object& object, ObjectId root) {
-    return game::remove_personal_data(content, characters, object, root);
+    ambiguous_items.merge(game::list_offered_items_without_subject(content, object));
+    const std::set<ObjectId> subjects =
+        object.is_root() ? std::set<ObjectId>() : game::list_subjects(content, object);
+    if (!subjects.empty() &&
+        std::ranges::none_of(subjects, [&](ObjectId id) { return characters.contains(id); })) {
+      foreign_items.insert(object.id);
+    }
+    return game::remove_personal_data(content, characters, object, root, offered_items);
   };
   StateEraser(erase_data, state).erase_all_copies();
+  std::ranges::set_difference(ambiguous_items, foreign_items,
+                              std::inserter(offered_items, offered_items.end()));
+  if (!offered_items.empty()) StateEraser(erase_data, state).erase_all_copies();
   remove_from_rows(characters, state);
   auto& keys = *state.mutable_remote_keys();
   keys.erase(std::remove_if(keys.begin(), keys.end(),
