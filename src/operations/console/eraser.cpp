@@ -154,6 +154,10 @@ void Eraser::review_completed_erasures() {
   try {
     if (!characters.empty()) {
       city_.require_current_state();
+      // A restore has completed these, or the console has stopped just before their entry.
+      std::ranges::set_intersection(
+          characters, operations_.list_unreported_erasures(),
+          std::inserter(reopened_characters_, reopened_characters_.end()));
       if (!find_targets(characters, /*includes_unmigrated=*/true,
                         /*includes_unknown_subjects=*/false)
                .empty())

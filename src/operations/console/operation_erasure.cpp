@@ -1,4 +1,4 @@
-// OperationLog::erase_personal_data.
+// The methods of OperationLog for erasures.
 #include <nlohmann/json.hpp>
 
 #include "game/actions/erasure.h"
@@ -90,6 +90,16 @@ bool vacuum_database(history::Database& database) {
 }
 
 }  // namespace
+
+std::set<ObjectId> OperationLog::list_unreported_erasures() {
+  const std::lock_guard lock(mutex_);
+  history::Statement rows = database_.prepare(
+      "SELECT CAST(value AS INTEGER) FROM operations, json_each(arguments, '$.characters') "
+      "WHERE command IN ('erase', 'erased') GROUP BY value HAVING max(command) = 'erase'");
+  std::set<ObjectId> characters;
+  while (rows.step()) characters.insert(rows.get_integer<ObjectId>(0));
+  return characters;
+}
 
 void OperationLog::erase_personal_data(const std::set<ObjectId>& characters,
                                        const history::ErasureList& list) {
