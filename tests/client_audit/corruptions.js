@@ -78,6 +78,9 @@ export const CORRUPTIONS = {
     view_radius: corruptFrames((_, states) => states.forEach((state) => (state.x += 400))),
     coupled_group: corruptFrames(({ states }) => states.filter(({ links }) => links.length > 0).slice(0, 1).forEach((state) => (state.x += 1 / 32))),
     flicker: corruptSession(({ frames, character }) => frames.slice(1).forEach((frame, index) => index % 50 || frame.removedIds.push(character))),
+    incomplete_welcome: corruptSession(({ frames, character }) => frames.slice(1).forEach((frame, index) => {
+      if (index % 50 === 0) Object.assign(frame, { hasWelcome: true, isIncomplete: false, removedIds: [...frame.removedIds, character] });
+    })),
     stale_object: corruptFrames((frame, states) => Object.assign(frame, { removedIds: [], states: frame.states.filter((state) => !states.includes(state)) })),
     absent_object: omitOtherObjects,
     deleted_object: (record) => ({ ...record,
