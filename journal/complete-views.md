@@ -32,3 +32,30 @@ A client gets no element beyond the exit radius of its viewpoint. The snapshots 
 | Tiles that are also divided by height, or smaller | Not built. Each only reduces the leak. |
 | A private snapshot without the distant members | Not built. It copies every member of most tiles for each view. |
 | A mask, and shared bytes only while it is empty (chosen) | A crowd inside the radius needs one comparison with its snapshot's bounds. A crowd on the edge is encoded for each viewer. |
+
+## Missed updates with spare CPU time
+
+An independent model tester had reported four loads with a completeness below 0.999. The loads were not kept, so `scenarios/views/` has new ones, for four CPUs of a busy machine. A temporary
+trace printed each miss.
+
+| Load | Reported | Measured | Cause |
+|---|---|---|---|
+| One process at a time is limited in CPU | 0.9986 | 1, in one run with 120 players | Not reproduced |
+| Players teleport between crowds | 0.985 with 2,000 | 1 with 400, with 900, and with 400 on three threads per gateway (2,798 moves) | Not reproduced at these sizes |
+| A packed venue | 0.971 | 0.9917, and 1 after the fix | [The near set's margin](bugs/packed-crowd-exhausted-downlink.md) |
+| An overloaded group and slow readers | 0.9982 | 0.9991 to 0.9998 for the fast links, in five runs | See below |
+
+In the last load, the sampled misses were objects that took five or more steps in four slots, when they left a dilated partition or when it recovered. The gateway's interval is in slots, so each had
+its update after 200 ms, but the checker counts steps. The first guess was that a late step and the next one shared a round, and so lost their turn. A selection of late rows by the slot of
+their base was built for that, changed nothing (0.9995), and was removed.
+
+Three older reports have a directed test that does not reproduce them:
+
+| Report | Test |
+|---|---|
+| Killing a gateway every 6 s cost other players 0.4% of their updates | `UpdateRateTest.RepeatedLossOfAnotherGatewayCostsNoStep`; the original run lacked CPU time. |
+| 48 objects were missing from lagging bots' views | `UpdateRateTest.ObjectEntersTheViewOfALaggingClientInTime`; [late entries](bugs/late-entries.md) under congestion would explain them. |
+| Two `UNKNOWN_TARGET` refusals preceded their target's logout | `LoginFailuresTest.RefusalOfAGiftAcrossABorderFollowsTheLogoutOfItsTarget`, with a skewed clock |
+
+A gateway does start a thread while the shard of its `--replicas` is down, 3 s later than otherwise (`UpdateRateTest.ThreadStartsWhileTheConfiguredShardIsDown`). Its threads are still
+balanced by count. A balance by cost was not attempted: it is a further control loop, and each of its moves costs a first frame.

@@ -10,6 +10,10 @@ constexpr std::size_t grid_side = tile_side >> cell_shift;
 constexpr std::size_t max_undivided_object_count = 64;
 constexpr std::size_t bucket_count = 64;
 constexpr float search_growth_factor = 1.08F;  // A larger change of the radius repeats the search.
+// In a packed crowd, the rows of the whole margin would exceed a client's downlink. The margin then
+// ends at this multiple of the required count, but keeps a share of its width.
+constexpr std::size_t max_count_factor = 4;
+constexpr float min_margin_share = 0.2F;
 
 // Returns the nearest column or line of a grid.
 std::size_t find_cell(std::int32_t coordinate, std::int32_t tile_coordinate) {
@@ -34,8 +38,15 @@ std::span<const NearObject> NearSelector::select_objects(const ViewPolicy& polic
   while (true) {
     search_radius = std::min(search_radius, max_radius);
     collect_objects(query, search_radius);
-    radius = std::min(find_distance(query.required_count, search_radius) + policy.near_margin,
-                      max_radius);
+    const float distance = find_distance(query.required_count, search_radius);
+    const float packed_distance =
+        find_distance(max_count_factor * query.required_count, search_radius);
+    const float margin =
+        packed_distance >= search_radius
+            ? policy.near_margin
+            : std::clamp(packed_distance - distance, min_margin_share * policy.near_margin,
+                         policy.near_margin);
+    radius = std::min(distance + margin, max_radius);
     if (radius <= search_radius) break;
     search_radius *= 2;
   }
@@ -150,6 +161,7 @@ float NearSelector::find_distance(std::size_t rank, float search_radius) const {
   }
   std::size_t bucket = 0;
   for (std::size_t count = 0; bucket < bucket_count && count < rank;) count += histogram[bucket++];
+  if (bucket == bucket_count) return search_radius;
   return std::sqrt(static_cast<float>(bucket) / buckets_per_area);
 }
 

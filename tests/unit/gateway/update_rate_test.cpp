@@ -1,4 +1,6 @@
 // While a gateway has spare CPU time, a client on a fast link gets every required update.
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/gateway/district_fixture.h"
 
 namespace nimbara {
@@ -90,6 +92,21 @@ TEST_F(UpdateRateTest, ObjectEntersTheViewOfALaggingClientInTime) {
   }
 }
 
+// 4,000 objects are within 1.5 m of the near set's edge.
+TEST_F(UpdateRateTest, PackedCrowdLeavesTheDownlinkToTheOtherTiers) {
+  add_gateway();
+  for (int index = 0; index < 4'000; ++index) {
+    get_log().add_object(proto::KIND_NPC_PEDESTRIAN,
+                         make_pose(-2'001 + index % 64 / 32.0, index / 2'000.0 - 1, 0, 0.1));
+  }
+  const ObjectId npc = get_log().add_object(proto::KIND_NPC_PEDESTRIAN, make_pose(-2'000, 50, 1));
+  const Player& player = add_walker(make_pose(-2'000, 0), 0);
+  cluster_.run_for(2s);
+  const std::size_t initial_count = player.updates.at(npc).size();
+  cluster_.run_for(3s);
+  EXPECT_GE(player.updates.at(npc).size() - initial_count, 15U);
+}
+
 TEST_F(UpdateRateTest, ThreadStartsWhileTheConfiguredShardIsDown) {
   SimulatedHost& gateway = start_gateway(
       {.replica_addresses = {"log:3"}, .max_thread_count = 2, .sessions_per_thread = 4},
@@ -107,6 +124,24 @@ TEST_F(UpdateRateTest, ThreadStartsWhileTheConfiguredShardIsDown) {
       std::ranges::count_if(
           players_, [&](const Player& player) { return player.last_frame_time < pause_time; }),
       4);
+}
+
+// A frame costs 8 ms, and only the eight players in the west move.
+TEST_F(UpdateRateTest, KnownDefectBusyThreadMissesStepsBesideAnIdleOne) {
+  SimulatedHost& gateway = start_gateway(
+      {.replica_addresses = {"log:1"}, .max_thread_count = 2, .sessions_per_thread = 8},
+      /*is_advertised=*/false);
+  for (int index = 0; index < 8; ++index) {
+    add_walker(make_pose(-3'000, index), 0);
+    log_in_at("idle" + std::to_string(index), make_pose(-900, index), 0);
+  }
+  cluster_.run_for(5s);
+  gateway.send_duration = 8ms;
+  cluster_.run_for(20s);
+  const Tick first_tick = get_tick();
+  cluster_.run_for(5s);
+  const std::size_t missed_count = count_missed_own_steps(players_.front(), first_tick);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missed_count, 0U), "missed_count");
 }
 
 }  // namespace
