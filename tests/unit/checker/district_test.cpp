@@ -8,9 +8,11 @@
 #include "operations/launcher/world_division.h"
 #include "protocol/codec/conversions.h"
 #include "protocol/codec/partition_map.h"
+#include "protocol/codec/rules_version.h"
 #include "tests/support/world_definition.h"
 #include "tests/unit/checker/example_run.h"
 #include "tests/unit/game/action_builders.h"
+#include "tools/checker/evidence/findings.h"
 #include "tools/history/view_log.h"
 
 namespace nimbara::bench {
@@ -593,6 +595,31 @@ TEST_F(DistrictTest, ExcusesOnlyActionsThatWaitForStoppedShard) {
   EXPECT_FALSE(is_late({payee_id}));
   EXPECT_FALSE(is_late({payee_id, walking_npc_id}));
   EXPECT_TRUE(is_late({walking_npc_id, payee_id}));
+}
+
+TEST_F(DistrictTest, RequiresAnObservationForAMergedWorldField) {
+  proto::Record record;
+  record.mutable_activate_rules()->set_version(newest_rules_version);
+  for (const std::uint32_t shard : {west, east}) save_record(shard, record);
+  proto::Batch batch;
+  proto::WorldField& field = *batch.add_transactions()->add_world_fields();
+  field.set_name("weather");
+  field.set_version(1);
+  proto::ObserveShard observation;
+  observation.set_shard(west);
+  observation.set_index(save_batch(west, batch).index());
+  *record.mutable_merge_world_fields()->add_fields() = field;
+  *record.add_observations() = observation;
+  proto::DumpEntry& merge = save_record(east, record);
+  proto::ShardState& checkpoint = save_checkpoint(east);
+  ASSERT_THAT(find_violations(), IsEmpty());
+
+  checkpoint.mutable_world_fields()->mutable_fields(0)->set_value("other");
+  EXPECT_THAT(find_violations(), Contains(static_cast<int>(Promise::exact_replay)));
+
+  logs_[east].pop_back();
+  merge.mutable_record()->clear_observations();
+  EXPECT_THAT(find_violations(), Contains(static_cast<int>(Promise::crash_survival)));
 }
 
 TEST_F(DistrictTest, AcceptsNewDefinitionWithObjects) {
