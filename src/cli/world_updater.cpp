@@ -133,9 +133,12 @@ proto::WorldDefinition WorldUpdater::update_first_shard(const world::World& worl
                 << std::flush;
       return current;
     }
-    if (!propose_change(plan->change, timeout)) continue;
-    print_change(*plan);
-    if (!plan->has_remaining_placements) return plan->change.definition();
+    for (const world::PlannedChange& step :
+         world::plan_further_changes(world, std::move(*plan), chunks_)) {
+      if (!propose_change(step.change, timeout)) break;
+      print_change(step);
+      if (!step.has_remaining_placements) return step.change.definition();
+    }
   }
 }
 
@@ -188,7 +191,7 @@ proto::WorldDefinition WorldUpdater::fetch_definition(ShardId shard, Duration ti
 }
 
 void WorldUpdater::upload_chunks(const proto::WorldDefinition& definition, Duration timeout) {
-  if (definition.levels().empty()) return;
+  if (assets::list_chunks(definition).empty()) return;
   proto::StatusRequest request;
   request.set_includes_chunk_hashes(true);
   const auto status = clients_.get_client(directory_shard).fetch_status(request, timeout);
@@ -198,7 +201,10 @@ void WorldUpdater::upload_chunks(const proto::WorldDefinition& definition, Durat
     stored_chunks.try_emplace(assets::decode_hash(hash));
   const auto missing_hashes = assets::list_missing_chunks(definition, stored_chunks);
   if (missing_hashes.empty()) return;
-  std::cout << fmt::format("Uploading level chunks: {}.\n", missing_hashes.size()) << std::flush;
+  std::cout << fmt::format("Uploading {} chunks: {}.\n",
+                           definition.pending_changes().empty() ? "level" : "level and placement",
+                           missing_hashes.size())
+            << std::flush;
   for (const assets::Hash& hash : missing_hashes) {
     if (!chunks_.contains(hash))
       throw LogUnavailable("a concurrent edit has replaced the levels; repeat the command");

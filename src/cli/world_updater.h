@@ -18,7 +18,7 @@ class LogUnavailable : public std::runtime_error {
 [[nodiscard]] world::LevelBuilder make_level_builder(const std::filesystem::path& directory);
 
 // Shard 0 takes the definition and creates the new placements, which then move to their districts.
-// The other shards copy its definition, so any later update completes an interrupted one.
+// The other shards copy its definition, and its leader completes an interrupted update.
 class WorldUpdater {
  public:
   WorldUpdater(const ShardAddresses& addresses, const net::Credentials& credentials)

@@ -6,7 +6,8 @@
 //
 // Beyond 512 KiB of new objects, the placements without any `unique_key` follow in further records,
 // so a taken key refuses the whole edit. If the placements with a key exceed 16 MiB, they are
-// divided too.
+// divided too. The log stores the further records as chunks first, so that it can complete the
+// edit.
 #include "world/change_planner.h"
 
 #include <fmt/core.h>
@@ -236,6 +237,36 @@ std::optional<PlannedChange> plan_change(const World& world, const proto::WorldD
       fmt::format("the definition and one batch of new placements, with their fields' defaults, "
                   "exceed {} bytes",
                   max_change_byte_count));
+}
+
+std::vector<PlannedChange> plan_further_changes(const World& world, PlannedChange first,
+                                                assets::ChunkMap& chunks) {
+  std::vector<PlannedChange> plans;
+  plans.push_back(std::move(first));
+  std::vector<proto::Asset> pending_changes;
+  std::size_t chunk_count = assets::list_chunks(plans.front().change.definition()).size();
+  while (plans.back().has_remaining_placements) {
+    // Each change repeats the content, whose copies would otherwise outgrow the placements.
+    const std::size_t content_byte_count = plans.back().change.definition().content().size();
+    const std::size_t placement_byte_budget =
+        std::max(default_placement_byte_budget,
+                 std::min(content_byte_count, (max_change_byte_count - content_byte_count) / 4));
+    plans.push_back(
+        plan_change(world, plans.back().change.definition(), {}, placement_byte_budget).value());
+    proto::ChangeDefinition stored;
+    stored.mutable_definition()->set_content(plans.back().change.definition().content());
+    *stored.mutable_new_objects() = plans.back().change.new_objects();
+    pending_changes.push_back(assets::split_asset(stored.SerializeAsString(), chunks));
+    chunk_count += pending_changes.back().chunk_hashes_size();
+    if (chunk_count > assets::max_definition_chunk_count) return plans;
+  }
+  for (auto later = pending_changes.begin(); later != pending_changes.end(); ++later) {
+    plans[later - pending_changes.begin()]
+        .change.mutable_definition()
+        ->mutable_pending_changes()
+        ->Add(later, pending_changes.end());
+  }
+  return plans;
 }
 
 }  // namespace nimbara::world

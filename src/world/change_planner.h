@@ -4,6 +4,7 @@
 #include <optional>
 #include <span>
 
+#include "assets/asset.h"
 #include "protocol/record.pb.h"
 #include "world/world.h"
 
@@ -29,5 +30,10 @@ struct PlannedChange {
     const World& world, const proto::WorldDefinition& current,
     std::span<const proto::WorldDefinition> other_definitions = {},
     std::size_t placement_byte_budget = default_placement_byte_budget);
+// Returns `first` and the changes that follow it. Each names the later ones as pending_changes,
+// whose chunks it adds to `chunks`, unless a definition can't name so many.
+[[nodiscard]] std::vector<PlannedChange> plan_further_changes(const World& world,
+                                                              PlannedChange first,
+                                                              assets::ChunkMap& chunks);
 
 }  // namespace nimbara::world

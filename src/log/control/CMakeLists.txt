@@ -1,2 +1,2 @@
-nimbara_add_library(log_control nimbara_authority_apply nimbara_coordinator nimbara_core
+nimbara_add_library(log_control nimbara_assets nimbara_authority_apply nimbara_coordinator nimbara_core
   nimbara_log_districts nimbara_log_pipeline nimbara_objects nimbara_protocol)

@@ -3,6 +3,7 @@
 
 #include "coordinator/coordinator.h"
 #include "log/control/administration.h"
+#include "log/control/edit_continuer.h"
 #include "log/control/gateway_lag_monitor.h"
 #include "log/control/growth_monitor.h"
 #include "log/control/message_dispatcher.h"
@@ -80,6 +81,7 @@ class LeaderService {
   DistrictService districts_;
   AccountRegistry accounts_{authority_, peers_, districts_.get_users(), districts_.get_slots()};
   MessageDispatcher dispatcher_{authority_, sessions_, waker_, proposer_, districts_.get_locator()};
+  EditContinuer edits_{authority_, proposer_};
   GrowthMonitor growth_;
   GatewayLagMonitor lag_monitor_;
   GatewayRegistry gateways_{authority_, peers_, environment_.get_time()};

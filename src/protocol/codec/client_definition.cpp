@@ -11,6 +11,7 @@ proto::WorldDefinition make_client_definition(proto::WorldDefinition definition)
   definition.clear_new_character();
   definition.clear_version();
   definition.clear_shard();
+  definition.clear_pending_changes();
   for (proto::District& district : *definition.mutable_districts()) {
     district.clear_replica_addresses();
   }
