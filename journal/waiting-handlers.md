@@ -58,8 +58,26 @@ The testers' scripts, once each on four shared CPUs:
 `HandlerConsistencyTest` passed 210 runs, of which one [found an older bug](bugs/wall-timer-repeats-within-step.md) by its
 duration. It fails in its first seed if answers ignore the hash. `WaitingHandlerTest` fails without the limits.
 
+## Later changes
+
+Testers then broke the replay of searches and world fields, and the reservations. A replayed input now
+[ends with another handler's change](bugs/held-search-is-outdated.md), and reservations cover those inputs too. They
+[yield to awaited `on_create` calls](bugs/query-blocks-awaited-on-create.md) and
+[to players](bugs/reading-timers-block-writer.md). The simulator test got a workload in which all handlers contend for one
+object, at round trips of 60 to 200 ms. It found two faults in the first versions of these fixes.
+
 ## Not fixed
 
-One object whose migration fails blocks the queries of its type. Its indexed values in the new version don't exist, so no
+**A search waits while any district is down.** Every shard can have an object in transit to any place, because a teleport
+is confirmed by its source alone. A searcher sees the same silence whether or not the stopped shard confirmed one just
+before it stopped. Only a teleport that waits for its destination, or for a quorum of shards, would tell them apart, and
+a player could then not be teleported out of a district that is cut off.
+
+**Zone entries beyond 40 KiB of names wait,** in worlds from before the limit of 128 overlapping zones. A call runs exactly
+once across edits only if the character saves which zones it has entered, and its server section is full. A saved pose
+names them only until the zones are edited, and hashes of the names only move the limit.
+
+
+**One object whose migration fails blocks the queries of its type.** Its indexed values in the new version don't exist, so no
 page can be known to be complete. Omitting it would report a taken plate as free, and its old values may have another
 unit. The query therefore waits until the migration is corrected, and `status` names the object.

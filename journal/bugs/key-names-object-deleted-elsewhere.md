@@ -7,10 +7,10 @@
 - **Fix.** Unless shard 0 has the owner, all shards are asked about it, and the first that has it or a trace of its
   deletion decides. An owner in transit has neither, so three complete rounds without a trace also confirm it. After 1 s
   the leader interrupts the lookup, and the node repeats it outside its limit of 256, so that other keys pass.
-- **Changed test.** `k17_search_omits_new_placement` looked up a placement that was on its way over a cut link. That
-  lookup now waits, because the destination may have imported and deleted the object. The test reads the output of `apply`.
-  The copy in the outbox would be a proof only if it had never been sent, but the leader sends it at once. A link that
-  fails before the import looks the same to it as one that fails after.
+- **Regression.** `k17_search_omits_new_placement` looks up a placement that is on its way over a cut link, and the first
+  version waited there. A link that fails before the import looks like one that fails after it. So a copy in the outbox
+  counts while it was never sent, and an edit's keyed placements are sent only after the destination's next answer. That
+  delays the outbox by up to 100 ms per edit.
 - **Rejected.** Always waiting for every shard, which would stop all lookups with any district.
 - **Tests.** In `fixed/key_claims/`: `key_names_object_deleted_elsewhere`, `key_lookup_misses_deletion_after_travel` and
   `lookup_waits_only_for_its_owner`.

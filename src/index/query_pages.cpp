@@ -150,6 +150,21 @@ std::set<ObjectId> collect_uninitialized_transits(std::span<const proto::ShardPa
   return ids;
 }
 
+std::map<std::uint32_t, std::vector<ObjectId>> collect_arriving_objects(
+    const proto::IndexQuery& query, std::span<const proto::ShardPage> pages) {
+  std::map<std::uint32_t, std::vector<ObjectId>> ids;
+  for (std::uint32_t source = 0; source < pages.size(); ++source) {
+    for (const proto::ShardPage::TransitEntry& transit : pages[source].transit_entries()) {
+      const std::string& key = transit.entry().key();
+      if (transit.awaits_creation() && transit.has_group_sequence() && is_in_range(query, key) &&
+          is_in_transit(transit, source, pages)) {
+        ids[transit.destination_shard()].push_back(read_key_id(key));
+      }
+    }
+  }
+  return ids;
+}
+
 std::uint32_t measure_oversized_page(const proto::IndexQuery& query, const proto::IndexPage& page) {
   if (query.max_reply_byte_count() == 0) return 0;
   const auto byte_count = static_cast<std::uint32_t>(page.ByteSizeLong());

@@ -1,6 +1,7 @@
 // Builds the page of a query from the entries of one shard or of several.
 #pragma once
 
+#include <map>
 #include <set>
 #include <span>
 
@@ -54,6 +55,9 @@ class PageBuilder {
 // Returns whether a page of online characters has one that awaits its migration or its on_create.
 [[nodiscard]] bool has_unready_character(const proto::IndexQuery& query,
                                          const proto::IndexPage& page);
+// Returns, by destination, the uninitialized objects in transit that are in the query's range.
+[[nodiscard]] std::map<std::uint32_t, std::vector<ObjectId>> collect_arriving_objects(
+    const proto::IndexQuery& query, std::span<const proto::ShardPage> pages);
 // Returns the size of `page` if it exceeds query.max_reply_byte_count, and otherwise 0.
 [[nodiscard]] std::uint32_t measure_oversized_page(const proto::IndexQuery& query,
                                                    const proto::IndexPage& page);

@@ -54,13 +54,24 @@ OutboxSender::OutboxSender(const Authority& authority, ShardLinks& links, Record
   }
 }
 
-void OutboxSender::handle_applied(const ApplyResult& result) {
+void OutboxSender::handle_applied(const proto::Record& record, const ApplyResult& result) {
   for (const SealedGroupKey& key : result.sealed_groups) {
-    destinations_[key.destination].unsent_entries.emplace_back(key);
+    Destination& destination = destinations_[key.destination];
+    destination.unsent_entries.emplace_back(key);
+    for (const proto::Object& object : transfers_.sealed_groups.at(key)->objects()) {
+      if (object.data().unique_key().empty()) continue;
+      unsent_key_owners_.insert(ObjectId{object.id()});
+      destination.needs_contact |= record.has_change_definition();
+    }
   }
   for (const ForwardedMessageKey& key : result.forwarded_messages) {
     destinations_[key.destination].unsent_entries.emplace_back(key);
   }
+}
+
+void OutboxSender::handle_contact(ShardId shard) {
+  if (const auto entry = destinations_.find(shard); entry != destinations_.end())
+    entry->second.needs_contact = false;
 }
 
 void OutboxSender::restart_destination(ShardId shard) {
@@ -131,7 +142,7 @@ Duration OutboxSender::get_longest_wait(Instant now) const {
 
 void OutboxSender::send_imports(ShardId shard, Destination& destination, Instant now) {
   if (destination.is_idle()) return;
-  if (!links_.request_link(shard)) return;
+  if (!links_.request_link(shard) || destination.needs_contact) return;
   if (destination.needs_position && destination.unacknowledged_byte_counts.empty())
     send_position(shard, destination);
   while (!destination.unsent_entries.empty() && destination.has_window()) {
@@ -164,7 +175,7 @@ void OutboxSender::send_position(ShardId shard, Destination& destination) {
 }
 
 // A node gets one Grant for each record, so the groups of an import share their covered_slot.
-proto::Import OutboxSender::take_import(Destination& destination) const {
+proto::Import OutboxSender::take_import(Destination& destination) {
   proto::Import import;
   import.set_source_shard(authority_.get_metadata().definition->shard());
   std::deque<EntryKey>& keys = destination.unsent_entries;
@@ -177,6 +188,8 @@ proto::Import OutboxSender::take_import(Destination& destination) const {
       if (!import.groups().empty() && import.groups(0).covered_slot() != group.covered_slot())
         break;
       *import.add_groups() = group;
+      for (const proto::Object& object : group.objects())
+        unsent_key_owners_.erase(ObjectId{object.id()});
       byte_count += group.ByteSizeLong();
     } else {
       const auto entry =

@@ -16,7 +16,11 @@ class OutboxSender {
   OutboxSender(const Authority& authority, ShardLinks& links, RecordProposer& proposer,
                const CharacterTrails& trails);
 
-  void handle_applied(const ApplyResult& result);
+  void handle_applied(const proto::Record& record, const ApplyResult& result);
+  // Call it for every answer of that shard's leader.
+  void handle_contact(ShardId shard);
+  // Returns whether `id` has a unique key, and is in a group that no leader has sent yet.
+  [[nodiscard]] bool is_unsent(ObjectId id) const { return unsent_key_owners_.contains(id); }
   // Starts over with everything that the outbox has for `shard`.
   void restart_destination(ShardId shard);
   void handle_acknowledgment(ShardId shard, const proto::Release& imported);
@@ -36,6 +40,9 @@ class OutboxSender {
     // No leader of this release has answered on the route. A forced recovery of release 0.4.0 may
     // have left the two shards' sequences apart, which would look like a lost import.
     bool needs_position = false;
+    // The lookups of a sent object wait for its destination. So the placements with keys are sent
+    // only once that has answered after their edit.
+    bool needs_contact = false;
     Instant next_release_time;
     Instant next_group_scan_time;
     Instant wait_start_time = Instant::max();
@@ -49,7 +56,7 @@ class OutboxSender {
 
   void send_imports(ShardId shard, Destination& destination, Instant now);
   void send_position(ShardId shard, Destination& destination);
-  [[nodiscard]] proto::Import take_import(Destination& destination) const;
+  [[nodiscard]] proto::Import take_import(Destination& destination);
   void write_outbox_position(ShardId shard, Instant now, proto::Import& import);
   void propose_release(ShardId shard, proto::Release release);
   void unseal_groups(ShardId shard);
@@ -60,6 +67,7 @@ class OutboxSender {
   RecordProposer& proposer_;
   const CharacterTrails& trails_;
   std::map<ShardId, Destination> destinations_;
+  HashSet<ObjectId> unsent_key_owners_;
 };
 
 // Returns the release of every entry of `import`.

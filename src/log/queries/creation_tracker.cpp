@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::size_t max_scanned_key_count = 512;  // Per poll.
 constexpr std::size_t max_wake_count = 64;
+constexpr std::size_t max_arrival_count = 4'096;
+constexpr Duration arrival_retention = 5s;
 constexpr Duration wake_interval = 20ms;
 // No wake is proposed while the log has this many unapplied records.
 constexpr std::size_t max_unapplied_record_count = 256;
@@ -14,14 +16,23 @@ constexpr std::size_t max_unapplied_record_count = 256;
 }  // namespace
 
 // A change of an unscanned object may move its key behind the scan's position.
-void CreationTracker::handle_applied(const ApplyResult& result) {
+void CreationTracker::handle_applied(const proto::Record& record, const ApplyResult& result,
+                                     Instant now) {
+  if (result.verdict != proto::VERDICT_ACCEPTED) return;
   if (result.has_definition_changed) types_.clear();
+  for (; !arrival_times_.empty() && now >= arrival_times_.front().first + arrival_retention;
+       arrival_times_.pop_front()) {
+    arrivals_.remove_object(arrival_times_.front().second);
+  }
+  arrivals_.apply_record(record, authority_.get_store());
   for (auto& [name, type] : types_) {
     for (const ApplyResult::Change& change : result.changes) {
       if (!change.is_movement_only &&
           (!change.before || type.next_key || type.numbers.contains(change.id))) {
         examine_object(type, change.id);
       }
+      if (record.has_import_entries() && type.numbers.contains(change.id))
+        record_arrival(change.id, now);
     }
   }
 }
@@ -77,6 +88,12 @@ void CreationTracker::examine_object(TrackedType& type, ObjectId id) {
     type.ids.erase(number->second);
     type.numbers.erase(number);
   }
+}
+
+void CreationTracker::record_arrival(ObjectId id, Instant now) {
+  if (arrival_times_.size() >= max_arrival_count) return;
+  arrivals_.add_object(to_proto(authority_.get_store().get(id)));
+  arrival_times_.emplace_back(now, id);
 }
 
 // The index was ready at the start of the scan, and stays until the next edit.

@@ -2,9 +2,11 @@
 // run that handler.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "log/pipeline/dormant_waker.h"
+#include "log/queries/creation_replay.h"
 
 namespace nimbara::shard {
 
@@ -15,7 +17,7 @@ class CreationTracker {
   CreationTracker(const Authority& authority, DormantWaker& waker, const RecordProposer& proposer)
       : authority_(authority), waker_(waker), proposer_(proposer) {}
 
-  void handle_applied(const ApplyResult& result);
+  void handle_applied(const proto::Record& record, const ApplyResult& result, Instant now);
   // Returns the number of the type's latest uninitialized object, or no value during the scan.
   [[nodiscard]] std::optional<std::uint64_t> find_last_number(const proto::IndexSchema& schema);
   // Returns whether every object of the type up to `number` has run its on_create, or has left.
@@ -26,6 +28,8 @@ class CreationTracker {
   }
   // Returns the type's uninitialized objects, except those that are known to be created here.
   [[nodiscard]] std::vector<ObjectId> collect_imports(const proto::IndexSchema& schema) const;
+  // It has the uninitialized objects that were imported in the last seconds, up to a limit.
+  [[nodiscard]] const CreationReplay& get_arrivals() const { return arrivals_; }
   // Call it while a query waits.
   [[nodiscard]] Instant poll(Instant now);
 
@@ -39,6 +43,7 @@ class CreationTracker {
   };
 
   void examine_object(TrackedType& type, ObjectId id);
+  void record_arrival(ObjectId id, Instant now);
   void continue_scan(TrackedType& type);
   void wake_objects(TrackedType& type);
 
@@ -48,6 +53,8 @@ class CreationTracker {
   std::map<std::string, TrackedType, std::less<>> types_;  // By name.
   std::uint64_t last_number_ = 0;
   Instant next_wake_time_;
+  CreationReplay arrivals_;
+  std::deque<std::pair<Instant, ObjectId>> arrival_times_;
 };
 
 }  // namespace nimbara::shard

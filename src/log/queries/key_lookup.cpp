@@ -14,7 +14,7 @@ bool has_key(const proto::ObjectData& data, const std::string& key) {
          std::ranges::count(data.key_claims(), key, &proto::KeyClaim::key) > 0;
 }
 
-// The copies in an outbox prove nothing, because their destination may have deleted them.
+// The sent copies in an outbox prove nothing, because their destination may have deleted them.
 bool has_current_state(const ObjectStore& store, ObjectId id, const std::string& key) {
   if (const Object* object = store.find(id);
       object != nullptr && !store.get_root(*object).is_lent())
@@ -51,7 +51,8 @@ std::vector<ObjectId> collect_former_owners(const Authority& authority) {
 
 }  // namespace
 
-proto::ShardPage read_key_page(const Authority& authority, const proto::IndexQuery& query) {
+proto::ShardPage read_key_page(const Authority& authority, const proto::IndexQuery& query,
+                               const UnsentCheck& is_unsent) {
   const ShardMetadata& metadata = authority.get_metadata();
   const ObjectId owner = authority.find_key_owner(query.unique_key());
   proto::ShardPage reply;
@@ -59,7 +60,8 @@ proto::ShardPage read_key_page(const Authority& authority, const proto::IndexQue
   reply.set_log_index(to_number(metadata.index));
   const ObjectId subject = query.key_owner() != 0 ? ObjectId{query.key_owner()} : owner;
   reply.set_has_key_owner(subject != ObjectId{} &&
-                          has_current_state(authority.get_store(), subject, query.unique_key()));
+                          (is_unsent(subject) ||
+                           has_current_state(authority.get_store(), subject, query.unique_key())));
   if (ShardId{metadata.definition->shard()} != directory_shard) {
     for (const ObjectId id : collect_former_owners(authority))
       reply.mutable_page()->add_entries()->set_key(make_online_key(id));

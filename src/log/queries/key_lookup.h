@@ -5,7 +5,7 @@
 // the first one that has the owner, or a trace of its deletion, decides.
 #pragma once
 
-#include <optional>
+#include <functional>
 
 #include "authority/apply/authority.h"
 #include "protocol/index.pb.h"
@@ -16,10 +16,14 @@ namespace nimbara::shard {
 // can't evade this many successive reads of all shards.
 inline constexpr int key_verification_round_count = 3;
 
+// Returns whether the object has a key, and is in an outbox entry that was never sent.
+using UnsentCheck = std::function<bool(ObjectId)>;
+
 // Shard 0 lists the key's owner. Another shard lists the objects whose keys it has freed, and of
 // which shard 0 may not know yet.
 [[nodiscard]] proto::ShardPage read_key_page(const Authority& authority,
-                                             const proto::IndexQuery& query);
+                                             const proto::IndexQuery& query,
+                                             const UnsentCheck& is_unsent);
 // Returns whether the page of `shard` shows that `owner` has lost the key.
 [[nodiscard]] bool has_freed_key(const proto::ShardPage& page, ShardId shard, ObjectId owner);
 // `owner` is 0 for a free key.

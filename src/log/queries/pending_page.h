@@ -5,11 +5,7 @@
 // its object up to the end of its on_create.
 #pragma once
 
-#include <map>
-#include <optional>
-
-#include "objects/object_store.h"
-#include "protocol/index.pb.h"
+#include "log/queries/creation_replay.h"
 
 namespace nimbara::shard {
 
@@ -18,20 +14,20 @@ class PendingPage {
   explicit PendingPage(proto::ShardPage page);
 
   // Call it for each later accepted record, with the state after it.
-  void apply_record(const proto::Record& record, const ObjectStore& store);
-  [[nodiscard]] bool is_waiting() const { return !pending_objects_.empty() && !has_lost_object_; }
+  void apply_record(const proto::Record& record, const ObjectStore& store) {
+    replay_.apply_record(record, store);
+  }
+  [[nodiscard]] bool is_waiting() const;
   // Returns no value if the page must be read again. It may have been read with a higher
   // max_entry_count than that of `query`.
   [[nodiscard]] std::optional<proto::ShardPage> finish_page(const proto::IndexQuery& query) &&;
 
  private:
-  void apply_operation(const proto::Operation& operation);
-  void add_balance(std::uint64_t id, std::int64_t amount);
+  [[nodiscard]] bool has_status(CreationReplay::Status status) const;
 
   proto::ShardPage page_;
-  std::map<ObjectId, proto::Object> pending_objects_;
-  std::vector<proto::Object> initialized_objects_;
-  bool has_lost_object_ = false;  // One has left the shard before its on_create.
+  std::vector<ObjectId> uninitialized_ids_;
+  CreationReplay replay_;
 };
 
 }  // namespace nimbara::shard

@@ -48,6 +48,16 @@ proto::IndexReply make_page_reply(proto::IndexPage page) {
   return reply;
 }
 
+proto::IndexPage add_arrivals(const proto::IndexQuery& query, const proto::IndexPage& page,
+                              std::span<const proto::ShardPage> arrival_pages) {
+  std::vector<const proto::IndexEntry*> entries;
+  for (const proto::IndexEntry& entry : page.entries()) entries.push_back(&entry);
+  for (const proto::ShardPage& arrivals : arrival_pages) {
+    for (const proto::IndexEntry& entry : arrivals.page().entries()) entries.push_back(&entry);
+  }
+  return merge_pages(query, std::array{&page}, std::move(entries));
+}
+
 bool is_first_lookup(const proto::IndexQuery& query) {
   return query.has_unique_key() && query.key_owner() == 0;
 }
@@ -125,7 +135,9 @@ void QueryService::start_round(Round round, Duration remote_delay) {
   for (ShardId shard{}; proto::ShardPage & page : round.pages) {
     round.earlier_indexes.push_back(std::exchange(page, {}).log_index());
     const bool is_own = shard == get_own_shard();
-    page.set_is_ready(is_first_lookup(round.query) && shard != directory_shard && !is_own);
+    page.set_is_ready(round.merged_page
+                          ? !round.arriving_ids.contains(to_number(shard))
+                          : is_first_lookup(round.query) && shard != directory_shard && !is_own);
     round.request_times.push_back(page.is_ready() ? Instant::max()
                                                   : environment_.get_time() +
                                                         (is_own ? Duration{} : remote_delay));
@@ -146,14 +158,19 @@ void QueryService::request_missing_pages(std::uint64_t round_number, Round& roun
   for (ShardId shard{}; to_number(shard) < round.pages.size(); shard = get_successor(shard)) {
     Instant& request_time = round.request_times[to_number(shard)];
     if (now < request_time) continue;
+    proto::IndexQuery query = round.query;
+    if (round.merged_page) {
+      for (const ObjectId id : round.arriving_ids.at(to_number(shard)))
+        query.add_arriving_objects(to_number(id));
+    }
     if (shard == own_shard) {
-      if (reads_.queue_read(round.query, !is_lookup || shard == directory_shard, add_own_page))
+      if (reads_.queue_read(std::move(query), !is_lookup || shard == directory_shard, add_own_page))
         request_time = Instant::max();
     } else if ((!is_lookup || round.pages[to_number(own_shard)].is_ready()) &&
                links_.can_send(shard)) {
       proto::IndexRequest request;
       request.set_request_number(round_number);
-      *request.mutable_query() = round.query;
+      *request.mutable_query() = std::move(query);
       proto::ShardMessage message;
       message.set_index_request(request.SerializeAsString());
       links_.send(shard, std::move(message));
@@ -179,6 +196,8 @@ void QueryService::add_page(ShardId source, proto::ShardPage page) {
 
 void QueryService::finish_round(Round round) {
   if (round.query.has_unique_key()) return finish_lookup_round(std::move(round));
+  if (round.merged_page)
+    return finish_query(round, add_arrivals(round.query, *round.merged_page, round.pages));
   if (!covers_all_transfers(round.pages, round.earlier_indexes))
     return start_round(std::move(round));
   std::set<ObjectId> ids = collect_uninitialized_transits(round.pages);
@@ -190,7 +209,17 @@ void QueryService::finish_round(Round round) {
                ? start_round(std::move(round))
                : send_reply(round.request_key, make_unready_reply());
   }
-  proto::IndexPage page = merge_shard_pages(round.query, round.pages);
+  if (!round.query.skips_creation_wait())
+    round.arriving_ids = collect_arriving_objects(round.query, round.pages);
+  if (round.arriving_ids.empty())
+    return finish_query(round, merge_shard_pages(round.query, round.pages));
+  // They were created during the query, and the page may have the other changes of those
+  // transactions.
+  round.merged_page = merge_shard_pages(round.query, round.pages);
+  start_round(std::move(round));
+}
+
+void QueryService::finish_query(const Round& round, proto::IndexPage page) {
   if (has_unready_character(round.query, page))
     return send_reply(round.request_key, make_unready_reply());
   const std::uint32_t byte_count = measure_oversized_page(round.query, page);

@@ -13,12 +13,13 @@ namespace nimbara::shard {
 class QueryService {
  public:
   QueryService(Environment& environment, const Authority& authority, SessionTable& sessions,
-               ShardLinks& links, DormantWaker& waker, RecordProposer& proposer)
+               ShardLinks& links, DormantWaker& waker, RecordProposer& proposer,
+               UnsentCheck is_unsent)
       : environment_(environment),
         authority_(authority),
         sessions_(sessions),
         links_(links),
-        reads_(authority, waker, proposer) {}
+        reads_(authority, waker, proposer, std::move(is_unsent)) {}
 
   void handle_node_request(SessionId session, const std::string& bytes);
   // `connection` is one that the leader of `source` has dialled.
@@ -44,6 +45,10 @@ class QueryService {
     int verification_count = 0;  // The started rounds with query.key_owner.
     // A lookup is then unready, so that its node can send others. That repeats it with key_owner.
     Instant interruption_time = Instant::max();
+    // In the last round of a query, the shards are asked only for their arriving_objects. These are
+    // the merged pages of the round before.
+    std::optional<proto::IndexPage> merged_page;
+    std::map<std::uint32_t, std::vector<ObjectId>> arriving_ids;  // By destination.
     // By shard:
     std::vector<proto::ShardPage> pages;
     std::vector<Instant> request_times;          // From when its page is to be requested.
@@ -58,6 +63,7 @@ class QueryService {
   void request_missing_pages(std::uint64_t round_number, Round& round);
   void add_page(ShardId source, proto::ShardPage page);
   void finish_round(Round round);
+  void finish_query(const Round& round, proto::IndexPage page);
   void finish_lookup_round(Round round);
   // Returns whether it has replied.
   bool interrupt_lookup(const Round& round, Instant now);

@@ -30,7 +30,7 @@ bool ReadQueue::queue_read(proto::IndexQuery query, bool needs_barrier, PageHand
 void ReadQueue::handle_applied(const proto::Record& record, const ApplyResult& result) {
   ++applied_record_count_;
   reader_.handle_applied(result, poll_time_);
-  creations_.handle_applied(result);
+  creations_.handle_applied(record, result, poll_time_);
   if (result.verdict != proto::VERDICT_ACCEPTED) return;
   for (Read& read : waiting_reads_) {
     if (read.pending_page) read.pending_page->apply_record(record, authority_.get_store());
@@ -76,6 +76,11 @@ bool ReadQueue::has_due_read() const {
 bool ReadQueue::awaits_creations(Read& read) {
   if (!read.query.has_schema() || !read.query.awaits_creation() || read.query.skips_creation_wait())
     return false;
+  if (!read.query.arriving_objects().empty()) {
+    return std::ranges::any_of(read.query.arriving_objects(), [&](std::uint64_t id) {
+      return creations_.get_arrivals().get_status(ObjectId{id}) != CreationReplay::Status::finished;
+    });
+  }
   if (read.pending_page) return read.pending_page->is_waiting();
   const IndexSet::Index* index = authority_.get_state().indexes.find_index(read.query.schema());
   if (index == nullptr || !index->is_ready()) return false;  // Its page is unready.
@@ -95,7 +100,22 @@ PendingPage ReadQueue::read_pending_page(const proto::IndexQuery& query, Instant
   return PendingPage(std::move(page));
 }
 
+proto::ShardPage ReadQueue::read_arrivals(const proto::IndexQuery& query) const {
+  proto::ShardPage page;
+  page.set_is_ready(true);
+  for (const std::uint64_t id : query.arriving_objects()) {
+    if (auto entry = creations_.get_arrivals().make_entry(query, ObjectId{id}))
+      *page.mutable_page()->add_entries() = std::move(*entry);
+  }
+  return page;
+}
+
 bool ReadQueue::answer_read(Read& read, Instant now, int& entry_count) {
+  if (!read.query.arriving_objects().empty()) {
+    entry_count += read.query.arriving_objects_size();
+    read.handle_page(read_arrivals(read.query));
+    return true;
+  }
   const bool has_later_objects =
       read.creation_number && creations_.count_objects(read.query.schema()) > 0;
   if (!read.pending_page && has_later_objects) {

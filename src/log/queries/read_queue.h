@@ -16,8 +16,12 @@ class ReadQueue {
  public:
   using PageHandler = std::function<void(proto::ShardPage)>;
 
-  ReadQueue(const Authority& authority, DormantWaker& waker, RecordProposer& proposer)
-      : authority_(authority), proposer_(proposer), creations_(authority, waker, proposer) {}
+  ReadQueue(const Authority& authority, DormantWaker& waker, RecordProposer& proposer,
+            UnsentCheck is_unsent)
+      : authority_(authority),
+        proposer_(proposer),
+        reader_(authority, std::move(is_unsent)),
+        creations_(authority, waker, proposer) {}
 
   // A later poll calls `handle_page`. Returns false if the queue is full. Without `needs_barrier`
   // the read waits only for the records that are already proposed.
@@ -42,13 +46,14 @@ class ReadQueue {
   [[nodiscard]] bool has_due_read() const;
   [[nodiscard]] bool awaits_creations(Read& read);
   [[nodiscard]] PendingPage read_pending_page(const proto::IndexQuery& query, Instant now);
+  [[nodiscard]] proto::ShardPage read_arrivals(const proto::IndexQuery& query) const;
   // Returns false if it must wait again. It adds the entries that it has read to `entry_count`.
   [[nodiscard]] bool answer_read(Read& read, Instant now, int& entry_count);
   [[nodiscard]] Instant request_barrier(Instant now);
 
   const Authority& authority_;
   RecordProposer& proposer_;
-  ShardReader reader_{authority_};
+  ShardReader reader_;
   CreationTracker creations_;
   std::deque<Read> reads_;
   std::deque<Read> waiting_reads_;  // They await on_create handlers.

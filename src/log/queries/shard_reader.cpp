@@ -2,7 +2,6 @@
 
 #include "core/planted_bugs.h"
 #include "index/saved_fields.h"
-#include "log/queries/key_lookup.h"
 
 namespace nimbara::shard {
 namespace {
@@ -20,7 +19,7 @@ void ShardReader::handle_applied(const ApplyResult& result, Instant now) {
 }
 
 proto::ShardPage ShardReader::read_page(const proto::IndexQuery& query, Instant now) {
-  if (query.has_unique_key()) return read_key_page(authority_, query);
+  if (query.has_unique_key()) return read_key_page(authority_, query, is_unsent_);
   proto::ShardPage reply;
   if (query.has_schema()) {
     const IndexSet::Index* index = authority_.get_state().indexes.find_index(query.schema());

@@ -33,7 +33,8 @@ DistrictService::DistrictService(Environment& environment, const Authority& auth
       relay_(authority, events, links_),
       world_fields_(authority, peers, sessions, links_, proposer),
       imports_(authority, peers, links_, proposer),
-      queries_(environment, authority, sessions, links_, waker, proposer),
+      queries_(environment, authority, sessions, links_, waker, proposer,
+               std::bind_front(&OutboxSender::is_unsent, &outbox_)),
       filler_(authority, proposer),
       migrations_(authority, waker, proposer) {}
 
@@ -87,6 +88,7 @@ void DistrictService::handle_link_message(ConnectionId connection, std::string_v
     if (shard == directory_shard) pool_.schedule_report();
   }
   if (!answer) return;
+  outbox_.handle_contact(ShardId{answer->source_shard()});
   record_dependency(*answer, authority_.get_metadata(), proposer_, sessions_);
   if (answer->has_imported_entries()) {
     outbox_.handle_acknowledgment(ShardId{answer->source_shard()}, answer->imported_entries());

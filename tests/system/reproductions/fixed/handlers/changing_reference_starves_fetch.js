@@ -1,7 +1,7 @@
 // An action reads the name of an auction's top bidder. The bidders are in another district, 60 ms away, and bid by message. Before each
 // loan arrives, a younger handler has changed the reference, so the rerun borrows the next bidder, until it happens to stay. Only a query
 // reserves what its handler has read, so the action waits over 5 s. --control has the bidders in the reader's district.
-import { Cluster, IS_CONTROL, awaitResultCode, callAction, expectEqual, sleep, teleportPlayer } from "../../harness/index.js";
+import { Cluster, IS_CONTROL, awaitResultCode, callAction, expectEqual, sleep, teleportPlayer, waitUntil } from "../../harness/index.js";
 
 const proxyGroups = [];
 const cluster = await Cluster.start({ shardCount: 2, tables: `
@@ -24,7 +24,7 @@ for (const proxies of proxyGroups) proxies.setDelay(30);
 bidders.forEach(async (bidder) => {
   for (; ; await sleep(300 * Math.random())) await bidder.actions.call("bid", auction).catch(() => {});
 });
-await sleep(3000);
+await waitUntil("the auction has a bid", async () => (await reader.actions.call("get_top_bidder", auction)).isOk);
 for (let round = 0; round < 100; ++round) {
   expectEqual("the reader's result within 5 s", await awaitResultCode(reader.actions.call("get_top_bidder", auction), 5000), "ok");
 }

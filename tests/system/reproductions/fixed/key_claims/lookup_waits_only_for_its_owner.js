@@ -17,7 +17,7 @@ nimbara.on_timer("look_up", function(_, lookup)
   if nimbara.find_by_key(lookup.key) then nimbara.mint_money(lookup.player, 1) end
 end)` });
 const ada = await cluster.connectClient("ada");
-const waitForCount = (count) => pollCondition(() => ada.privateState.balance >= 500 + count, 15_000);
+const waitForCount = (count) => pollCondition(() => ada.privateState.balance >= 500 + count, 60_000);
 if (!IS_CONTROL) cluster.sendSignal(cluster.listReplicaNames(3), "SIGSTOP");
 await callAction(ada, "start_lookups", { key: "far", count: 300 });
 await callAction(ada, "start_lookups", { key: "near", count: 1 });

@@ -1,0 +1,39 @@
+// Derives the state in which an on_create leaves its object. The store can't tell, because the same
+// record may change or delete the object afterwards.
+#pragma once
+
+#include <map>
+
+#include "objects/object_store.h"
+#include "protocol/index.pb.h"
+
+namespace nimbara::shard {
+
+class CreationReplay {
+ public:
+  enum class Status : std::uint8_t {
+    unknown,  // It was not added, or has left the shard before its on_create.
+    pending,
+    finished,
+  };
+
+  // `object` is uninitialized, and in its present state.
+  void add_object(proto::Object object);
+  void remove_object(ObjectId id);
+  // Call it for each later accepted record, with the state after it.
+  void apply_record(const proto::Record& record, const ObjectStore& store);
+
+  [[nodiscard]] Status get_status(ObjectId id) const;
+  // Returns no value unless the object is finished, exists, and is in the range of `query`.
+  [[nodiscard]] std::optional<proto::IndexEntry> make_entry(const proto::IndexQuery& query,
+                                                            ObjectId id) const;
+
+ private:
+  void apply_operation(const proto::Operation& operation);
+  void add_balance(std::uint64_t id, std::int64_t amount);
+
+  std::map<ObjectId, proto::Object> pending_objects_;
+  std::map<ObjectId, std::optional<proto::Object>> finished_objects_;  // Empty if it was deleted.
+};
+
+}  // namespace nimbara::shard
