@@ -11,4 +11,7 @@
   ended at 20 creations a second, if `on_create` waited for a lookup.
 - **Tests.** `fixed/on_create/continuous_creation_starves_query` and
   `HandlerConsistencyTest.ContendedCallsEndAtRoundTripsOf60To200Ms`.
-- **Cost.** A second wait. The page lacks what those calls change in other objects, as it lacks any later transaction.
+- **Regression.** At first only the new objects got those operations, so a page had half of an `on_create` that took money
+  from another entry (`fixed/on_create/page_has_half_of_on_create`). Now every entry gets them. If another transaction has
+  meanwhile rewritten an entry that such a call updates, the page is read again.
+- **Cost.** A second wait. An object that such a call creates, or moves into the range, is not in the page.

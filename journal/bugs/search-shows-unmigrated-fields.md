@@ -3,6 +3,8 @@
 - **Found by** an independent model tester of goods and scripts.
 - **Symptom.** After an edit from dollars to cents, a purchase cost 5 instead of 500.
 - **Cause.** The public section was read with the new definition, whatever its version.
-- **Fix.** A search waits while it finds an object of another version whose type has public fields.
+- **Fix.** A handler that reads the `fields` of such an entry waits for that migration.
+- **Regression.** At first the search itself waited. A model tester of the fix showed that one failed migration then blocked
+  every search near its object (`fixed/handlers/failed_migration_blocks_searches`).
 - **Tests.** `fixed/handlers/search_shows_unmigrated_fields`.
-- **Cost.** If that migration fails, searches that find the object wait until it is corrected, like queries.
+- **Cost.** If the migration fails, those handlers wait until it is corrected, like queries.

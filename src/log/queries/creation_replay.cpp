@@ -22,6 +22,12 @@ void CreationReplay::add_object(proto::Object object) {
   pending_objects_[id] = std::move(object);
 }
 
+void CreationReplay::add_related_object(proto::Object object) {
+  const ObjectId id{object.id()};
+  related_ids_[id] = false;
+  finished_objects_[id] = std::move(object);
+}
+
 void CreationReplay::remove_object(ObjectId id) {
   pending_objects_.erase(id);
   finished_objects_.erase(id);
@@ -30,22 +36,38 @@ void CreationReplay::remove_object(ObjectId id) {
 void CreationReplay::apply_record(const proto::Record& record, const ObjectStore& store) {
   if (pending_objects_.empty()) return;
   for (const proto::Transaction& transaction : record.session_record().batch().transactions()) {
-    for (const proto::Operation& operation : transaction.operations()) apply_operation(operation);
+    const bool is_creation = pending_objects_.contains(ObjectId{transaction.actor()});
+    for (const proto::Operation& operation : transaction.operations())
+      apply_operation(operation, is_creation);
     const auto actor = pending_objects_.find(ObjectId{transaction.actor()});
     if (actor == pending_objects_.end() || !read_is_initialized(actor->second.data())) continue;
+    // The later calls of a page may change it too.
+    if (!related_ids_.empty()) related_ids_[actor->first] = false;
     finished_objects_[actor->first] = std::move(actor->second);
     pending_objects_.erase(actor);
   }
   std::erase_if(pending_objects_, [&](const auto& entry) { return !store.contains(entry.first); });
 }
 
-void CreationReplay::apply_operation(const proto::Operation& operation) {
+void CreationReplay::apply_operation(const proto::Operation& operation, bool is_creation) {
+  const auto add_balance = [&](std::uint64_t id, std::int64_t amount) {
+    if (proto::Object* copy = find_copy(id, is_creation))
+      copy->mutable_data()->set_balance(copy->data().balance() + amount);
+  };
   if (operation.has_delete_object()) {
     const ObjectId id{operation.delete_object().object()};
-    if (pending_objects_.erase(id) > 0) finished_objects_[id].reset();
+    if (find_copy(to_number(id), is_creation) == nullptr) return;
+    pending_objects_.erase(id);
+    finished_objects_[id].reset();
   } else if (operation.has_update()) {
-    const auto entry = pending_objects_.find(ObjectId{operation.update().object()});
-    if (entry != pending_objects_.end()) apply_update(operation.update(), entry->second);
+    const auto related = related_ids_.find(ObjectId{operation.update().object()});
+    if (related != related_ids_.end()) {
+      // An update replaces whole sections, which would then have the other transaction too.
+      if (is_creation && related->second) finished_objects_.erase(related->first);
+      related->second |= !is_creation;
+    }
+    if (proto::Object* copy = find_copy(operation.update().object(), is_creation))
+      apply_update(operation.update(), *copy);
   } else if (operation.has_transfer()) {
     add_balance(operation.transfer().source(), -operation.transfer().balance());
     add_balance(operation.transfer().destination(), operation.transfer().balance());
@@ -54,11 +76,14 @@ void CreationReplay::apply_operation(const proto::Operation& operation) {
   }
 }
 
-void CreationReplay::add_balance(std::uint64_t id, std::int64_t amount) {
-  const auto entry = pending_objects_.find(ObjectId{id});
-  if (entry == pending_objects_.end()) return;
-  proto::ObjectData& data = *entry->second.mutable_data();
-  data.set_balance(data.balance() + amount);
+proto::Object* CreationReplay::find_copy(std::uint64_t id, bool is_creation) {
+  if (const auto pending = pending_objects_.find(ObjectId{id}); pending != pending_objects_.end())
+    return &pending->second;
+  const auto finished = finished_objects_.find(ObjectId{id});
+  if (!is_creation || finished == finished_objects_.end() || !related_ids_.contains(ObjectId{id}))
+    return nullptr;
+  std::optional<proto::Object>& copy = finished->second;
+  return copy ? &*copy : nullptr;
 }
 
 CreationReplay::Status CreationReplay::get_status(ObjectId id) const {

@@ -12,13 +12,15 @@ namespace nimbara::shard {
 class CreationReplay {
  public:
   enum class Status : std::uint8_t {
-    unknown,  // It was not added, or has left the shard before its on_create.
+    unknown,  // It was not added, or its state can't be derived.
     pending,
     finished,
   };
 
   // `object` is uninitialized, and in its present state.
   void add_object(proto::Object object);
+  // `object` is initialized, and gets only the changes that the others' on_create calls make.
+  void add_related_object(proto::Object object);
   void remove_object(ObjectId id);
   // Call it for each later accepted record, with the state after it.
   void apply_record(const proto::Record& record, const ObjectStore& store);
@@ -29,11 +31,13 @@ class CreationReplay {
                                                             ObjectId id) const;
 
  private:
-  void apply_operation(const proto::Operation& operation);
-  void add_balance(std::uint64_t id, std::int64_t amount);
+  void apply_operation(const proto::Operation& operation, bool is_creation);
+  // Returns nullptr unless an operation of such a transaction applies to the object.
+  [[nodiscard]] proto::Object* find_copy(std::uint64_t id, bool is_creation);
 
   std::map<ObjectId, proto::Object> pending_objects_;
   std::map<ObjectId, std::optional<proto::Object>> finished_objects_;  // Empty if it was deleted.
+  std::map<ObjectId, bool> related_ids_;  // With whether another transaction has updated it.
 };
 
 }  // namespace nimbara::shard

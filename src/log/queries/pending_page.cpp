@@ -9,15 +9,15 @@ namespace nimbara::shard {
 
 PendingPage::PendingPage(proto::ShardPage page) : page_(std::move(page)) {
   for (const proto::IndexEntry& entry : page_.page().entries()) {
-    if (read_is_initialized(entry.object().data())) continue;
-    uninitialized_ids_.push_back(ObjectId{entry.object().id()});
-    replay_.add_object(entry.object());
+    read_is_initialized(entry.object().data()) ? replay_.add_related_object(entry.object())
+                                               : replay_.add_object(entry.object());
   }
 }
 
 bool PendingPage::has_status(CreationReplay::Status status) const {
-  return std::ranges::any_of(uninitialized_ids_,
-                             [&](ObjectId id) { return replay_.get_status(id) == status; });
+  return std::ranges::any_of(page_.page().entries(), [&](const proto::IndexEntry& entry) {
+    return replay_.get_status(ObjectId{entry.object().id()}) == status;
+  });
 }
 
 bool PendingPage::is_waiting() const {
@@ -28,13 +28,12 @@ bool PendingPage::is_waiting() const {
 std::optional<proto::ShardPage> PendingPage::finish_page(const proto::IndexQuery& query) && {
   if (has_status(CreationReplay::Status::unknown)) return std::nullopt;
   std::vector<proto::IndexEntry> new_entries;
-  for (const ObjectId id : uninitialized_ids_) {
-    if (auto entry = replay_.make_entry(query, id)) new_entries.push_back(std::move(*entry));
+  for (const proto::IndexEntry& listed : page_.page().entries()) {
+    if (auto entry = replay_.make_entry(query, ObjectId{listed.object().id()}))
+      new_entries.push_back(std::move(*entry));
   }
   std::vector<const proto::IndexEntry*> entries;
-  for (const proto::IndexEntry& entry : page_.page().entries()) {
-    if (read_is_initialized(entry.object().data())) entries.push_back(&entry);
-  }
+  entries.reserve(new_entries.size());
   for (const proto::IndexEntry& entry : new_entries) entries.push_back(&entry);
   *page_.mutable_page() = merge_pages(query, std::array{&page_.page()}, std::move(entries));
   if (page_.page().has_more() && page_.page().entries().empty()) return std::nullopt;

@@ -1,8 +1,7 @@
 // A shard's page that lists objects whose on_create has yet to run.
 //
 // Omitting them would show half of the transactions that have created them, and a later read could
-// find further ones. So the page stays as it was read, and each such entry gets the operations on
-// its object up to the end of its on_create.
+// find further ones. So the page stays as it was read, and gets the operations of those calls.
 #pragma once
 
 #include "log/queries/creation_replay.h"
@@ -26,7 +25,6 @@ class PendingPage {
   [[nodiscard]] bool has_status(CreationReplay::Status status) const;
 
   proto::ShardPage page_;
-  std::vector<ObjectId> uninitialized_ids_;
   CreationReplay replay_;
 };
 

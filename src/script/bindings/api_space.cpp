@@ -117,14 +117,6 @@ std::vector<Object> copy_nearby_objects(Invocation& invocation, const Search& se
                        [&](const Object& object) {
                          return search.finds_object(object) && !transaction.is_new_id(object.id);
                        });
-  std::vector<Object> unmigrated_objects;
-  std::ranges::copy_if(*objects, std::back_inserter(unmigrated_objects), [&](const Object& object) {
-    return has_fields_of_other_version(transaction.get_content(), object);
-  });
-  if (!unmigrated_objects.empty()) {
-    invocation.get_host().request_migrations(search, unmigrated_objects);
-    invocation.wait_for_rerun();
-  }
   std::ranges::sort(*objects, {}, &Object::id);
   return std::move(*objects);
 }
@@ -157,6 +149,15 @@ std::vector<Object> collect_nearby(Invocation& invocation, const Search& search)
   return objects;
 }
 
+// The __index of an entry without `fields`. Its upvalues are the object and its state_version.
+int await_fields(lua_State* state, Invocation& invocation) {
+  if (lua_type(state, 2) != LUA_TSTRING || get_string(state, 2) != "fields") return 0;
+  invocation.get_host().request_migration(
+      read_object_id(state, lua_upvalueindex(1)),
+      static_cast<std::uint32_t>(lua_tointeger(state, lua_upvalueindex(2))));
+  invocation.wait_for_rerun();
+}
+
 void push_nearby_object(lua_State* state, const game::Content& content, const Object& object,
                         double distance_m) {
   lua_createtable(state, 0, 7);
@@ -174,6 +175,15 @@ void push_nearby_object(lua_State* state, const game::Content& content, const Ob
   lua_pushnumber(state, distance_m);
   lua_setfield(state, -2, "distance");
 
+  if (has_fields_of_other_version(content, object)) {
+    lua_createtable(state, 0, 1);
+    push_object(state, object.id);
+    lua_pushinteger(state, object.data->state_version());
+    lua_pushcclosure(state, bind<await_fields>, 2);
+    lua_setfield(state, -2, "__index");
+    lua_setmetatable(state, -2);
+    return;
+  }
   const proto::TypeDefinition* type = content.find_type(type_name);
   lua_newtable(state);
   for (const proto::FieldDefinition& field :

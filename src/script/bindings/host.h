@@ -44,9 +44,8 @@ class Host {
   // one's. They are no older than the `parties` and the pages that the run has read.
   [[nodiscard]] virtual std::optional<std::vector<Object>> request_ghosts(
       const Search& search, std::span<const ObjectId> parties) = 0;
-  // The next run waits until `search` finds none of `objects` in its present version.
-  virtual void request_migrations(const Search& /*search*/,
-                                  const std::vector<Object>& /*objects*/) {}
+  // The next run waits until the object, or its ghost, has another state_version or is gone.
+  virtual void request_migration(ObjectId /*id*/, std::uint32_t /*state_version*/) {}
   // Returns the version for the handler's assignments of world fields. The default is for a host
   // whose transactions no log saves.
   [[nodiscard]] virtual std::optional<std::uint64_t> request_world_field_version() { return 1; }

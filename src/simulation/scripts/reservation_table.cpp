@@ -95,7 +95,13 @@ WriteSet WriteSet::collect(game::Transaction& transaction) {
     const Object* after = transaction.get_store().find(touched.id);
     if (before == nullptr && after != nullptr && after->is_root())
       writes.created_type_names.push_back(game::get_type_name(*after));
-    if (!has_visible_change(before, after)) continue;
+    // A search result is a copy, and a script decides on the object itself. So only its presence
+    // counts.
+    if (before != nullptr && after != nullptr && before->layers == after->layers &&
+        before->pose.instance == after->pose.instance &&
+        before->pose.position == after->pose.position) {
+      continue;
+    }
     for (const Object* state : {before, after}) {
       if (state != nullptr && state->layers != 0) writes.visible_states.push_back(*state);
     }

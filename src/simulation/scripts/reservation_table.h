@@ -19,7 +19,7 @@ struct WriteSet {
   [[nodiscard]] static WriteSet collect(game::Transaction& transaction);
 
   std::vector<ObjectId> ids;
-  std::vector<Object> visible_states;  // Before and after each change that a search would show.
+  std::vector<Object> visible_states;  // Before and after each creation, deletion and teleport.
   std::vector<std::string> world_field_names;
   std::vector<std::string> created_type_names;
 };

@@ -120,19 +120,14 @@ std::optional<std::vector<Object>> ScriptJob::request_ghosts(const script::Searc
   return std::nullopt;
 }
 
-void ScriptJob::request_migrations(const script::Search& search,
-                                   const std::vector<Object>& objects) {
-  const auto is_unmigrated = [this, search](const Object& found) {
-    const Object* object = writer_.get_store().find(found.id);
-    if (object == nullptr) object = context_.ghost_feed.get_ghosts().find(found.id);
-    return object != nullptr && object->data->state_version() == found.data->state_version() &&
-           search.finds_object(*object);
-  };
-  request_condition(
-      [this, is_unmigrated, objects, version = context_.scripts.get_definition_version()] {
-        return context_.scripts.get_definition_version() > version ||
-               std::ranges::none_of(objects, is_unmigrated);
-      });
+void ScriptJob::request_migration(ObjectId id, std::uint32_t state_version) {
+  held_inputs_.discard_values();
+  request_condition([this, id, state_version, version = context_.scripts.get_definition_version()] {
+    const Object* object = writer_.get_store().find(id);
+    if (object == nullptr) object = context_.ghost_feed.get_ghosts().find(id);
+    return object == nullptr || object->data->state_version() != state_version ||
+           context_.scripts.get_definition_version() > version;
+  });
 }
 
 std::optional<std::uint64_t> ScriptJob::request_world_field_version() {

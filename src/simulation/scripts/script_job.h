@@ -39,8 +39,7 @@ class ScriptJob final : public script::Host {
                                        const script::RunPrefix& prefix) override;
   std::optional<std::vector<Object>> request_ghosts(const script::Search& search,
                                                     std::span<const ObjectId> parties) override;
-  void request_migrations(const script::Search& search,
-                          const std::vector<Object>& objects) override;
+  void request_migration(ObjectId id, std::uint32_t state_version) override;
   std::optional<std::uint64_t> request_world_field_version() override;
   void request_later_definition() override {
     request_ = DefinitionRequest{context_.scripts.get_definition_version()};
