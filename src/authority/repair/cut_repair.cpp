@@ -145,6 +145,7 @@ RepairedCut repair_cut(std::span<const AuthoritySnapshot> shards,
   // A forced recovery of release 0.4.0 may have left duplicates without a gap.
   std::ranges::move(remove_duplicates(cut.states, arrivals), std::back_inserter(cut.losses));
   transfers.debit_senders(cut.states, cut.losses);
+  cut.kept_payloads = transfers.list_kept_payloads();
   if (cut.gaps.empty() && cut.losses.empty()) {
     std::ranges::transform(shards, cut.states.begin(), &AuthoritySnapshot::to_packed_proto);
   } else {

@@ -190,33 +190,50 @@ class DuplicateRemover {
     }
   }
 
-  // The lender may be locked for an earlier loan, which then has its present state.
+  // The first member that has a copy stands for those that lost records have created. It may be
+  // locked for an earlier loan, which then has its present state.
   void merge_loan(const proto::Message& lending) {
     const auto loan = latest_loans_.find(lending.id());
-    const auto lender = roots_.find(lending.sender());
-    if (loan == latest_loans_.end() || lender == roots_.end()) return;
-    const auto awaited = awaited_loans_.find(lending.sender());
-    Container& output =
-        awaited == awaited_loans_.end() ? *lender->second.container : *awaited->second;
-    ObjectList& roots =
-        output.message ? *output.message->mutable_loan()->mutable_roots() : output.objects;
-    std::vector<proto::Object*> members;
-    for (const proto::Object& lent : lending.loan().lent_roots()) {
-      const auto member = std::ranges::find(roots, lent.id(), &proto::Object::id);
-      if (member == roots.end() || roots_.at(lent.id()).container != lender->second.container)
-        return;
-      members.push_back(&*member);
+    const ObjectList& members = lending.loan().lent_roots();
+    const auto lender = std::ranges::find_if(members, [&](const proto::Object& member) {
+      return find_present_state(member.id()).object != nullptr;
+    });
+    if (loan == latest_loans_.end() || lender == members.end()) return;
+    for (const proto::Object& member : members) {
+      const std::uint64_t id =
+          find_present_state(member.id()).object != nullptr ? member.id() : lender->id();
+      const std::int64_t amount = get_balance_change(loan->second->message->loan(), member.id());
+      losses_.push_back(fmt::format("object {} gets the outcome of loan {} (amount {} of {})", id,
+                                    lending.id(), amount - add_money(id, amount), amount));
     }
-    for (proto::Object* member : members) {
-      losses_.push_back(fmt::format("object {} gets the outcome of loan {} (amount {})",
-                                    member->id(), lending.id(),
-                                    merge_loan_balance(loan->second->message->loan(), *member)));
-    }
-    merge_loan_items(lending.items(), std::exchange(loan->second->objects, {}), lending.sender(),
+    Container& output = *find_present_state(lender->id()).container;
+    merge_loan_items(lending.items(), std::exchange(loan->second->objects, {}), lender->id(),
+                     output.message ? output.message->loan().roots() : output.objects,
                      output.objects);
     loan->second->is_merged = true;
     index_contents(*loan->second);
     index_contents(output);
+  }
+
+  // Returns the kept copy of `root`, or the copy in the loan for which that is locked.
+  [[nodiscard]] RootCopy find_present_state(std::uint64_t root) {
+    const auto loan = awaited_loans_.find(root);
+    if (loan == awaited_loans_.end()) return roots_.contains(root) ? roots_.at(root) : RootCopy{};
+    ObjectList& copies = *loan->second->message->mutable_loan()->mutable_roots();
+    const auto copy = std::ranges::find(copies, root, &proto::Object::id);
+    return copy == copies.end() ? RootCopy{} : RootCopy{&*copy, loan->second};
+  }
+
+  // A debit also takes from the messages that `root` has yet to get. Returns the rest of `amount`.
+  std::int64_t add_money(std::uint64_t root, std::int64_t amount) {
+    proto::ObjectData& data = *find_present_state(root).object->mutable_data();
+    data.set_balance(add_within_range(data.balance(), amount));
+    for (Container& container : containers_) {
+      if (amount < 0 && container.message && !container.is_discarded &&
+          container.message->target() == root)
+        container.message->set_amount(add_within_range(container.message->amount(), amount));
+    }
+    return amount;
   }
 
   void select_items() {

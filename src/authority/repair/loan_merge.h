@@ -1,4 +1,5 @@
 // Gives the outcome of a loan to a copy of its lender from before the lending, which is not locked.
+// Only the loan's own changes apply, since the lent state has those of lost records too.
 #pragma once
 
 #include "protocol/object.pb.h"
@@ -7,13 +8,16 @@ namespace nimbara {
 
 using ObjectList = google::protobuf::RepeatedPtrField<proto::Object>;
 
-// Adds to the balance of `root` what the transactions of `loan` have added to its lent copy, as far
-// as the range of a balance allows. Returns the amount that it has added.
-std::int64_t merge_loan_balance(const proto::Loan& loan, proto::Object& root);
+// Returns what the transactions of `loan` have added to the balance of the lent `root`.
+[[nodiscard]] std::int64_t get_balance_change(const proto::Loan& loan, std::uint64_t root);
 
-// Replaces the copies of `lent_items` in `objects` by `returned_items`. An item whose holder is
-// gone moves to `lender`.
-void merge_loan_items(const ObjectList& lent_items, ObjectList returned_items, std::uint64_t lender,
-                      ObjectList& objects);
+// Adds as much of `amount` to `count` as keeps it from 0 to INT64_MAX, and leaves the rest in
+// `amount`.
+[[nodiscard]] std::int64_t add_within_range(std::int64_t count, std::int64_t& amount);
+
+// Applies the difference of `lent_items` and `returned_items` to `objects`. An item moves to
+// `lender` if the loan has changed its holder, or if its holder is neither an item nor in `roots`.
+void merge_loan_items(const ObjectList& lent_items, const ObjectList& returned_items,
+                      std::uint64_t lender, const ObjectList& roots, ObjectList& objects);
 
 }  // namespace nimbara

@@ -251,6 +251,16 @@ void TransferRepair::erase_sent_messages(std::span<proto::ShardState> states,
   }
 }
 
+std::vector<std::string> TransferRepair::list_kept_payloads() const {
+  std::vector<std::string> payloads;
+  for (const LostSendings& lost : lost_sendings_) {
+    for (const auto& [id, message] : lost.messages) {
+      if (!message->is_returned()) payloads.push_back(message->payload());
+    }
+  }
+  return payloads;
+}
+
 void TransferRepair::debit_senders(std::span<proto::ShardState> states,
                                    std::vector<std::string>& repairs) const {
   for (std::uint32_t shard = 0; shard < states.size(); ++shard) {

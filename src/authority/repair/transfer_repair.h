@@ -30,6 +30,8 @@ class TransferRepair {
   void erase_sent_messages(std::span<proto::ShardState> states, std::vector<std::string>& repairs);
   // Takes the amounts of the other lost sendings from their senders. `states` has no duplicates.
   void debit_senders(std::span<proto::ShardState> states, std::vector<std::string>& repairs) const;
+  // Returns RepairedCut::kept_payloads.
+  [[nodiscard]] std::vector<std::string> list_kept_payloads() const;
 
  private:
   struct LostSendings {

@@ -384,6 +384,21 @@ std::string ConsoleImporter::read_console_account() const {
   return summarize_copy(database_file_).service_account;
 }
 
+void ConsoleImporter::detach_kept_commands(const history::CityState& state,
+                                           const std::vector<std::string>& payloads) {
+  Database database(database_file_, Database::Access::create);
+  for (proto::MessagePayload payload; const std::string& bytes : payloads) {
+    if (!payload.ParseFromString(bytes) || payload.staff().actor() == 0) continue;
+    const ObjectId actor{payload.staff().actor()};
+    if (payload.staff().action_sequence() <= state.get_last_action_sequence(actor)) continue;
+    database
+        .prepare(
+            "UPDATE operations SET actor = 0 WHERE actor = ? AND action_sequence = ? AND "
+            "result IS NOT 'ROLLED_BACK'")
+        .run(actor, payload.staff().action_sequence());
+  }
+}
+
 void ConsoleImporter::roll_back_operations(const history::CityState& state) {
   if (!fs::exists(database_file_)) return;
   Database database(database_file_, Database::Access::create);

@@ -11,15 +11,21 @@ Progress ClaimSource::run_next_handler(const RootScriptState& state) {
   const ObjectId claimant = claim->claimant;
   const bool is_granted = *claim->is_granted;
   const Object& object = writer_.get_store().get(claimant);
-  const RetryKey call{RetryKey::Type::claim, std::to_string(object.data->key_claims(0).id())};
+  const std::uint64_t claim_id = object.data->key_claims(0).id();
+  const RetryKey call{RetryKey::Type::claim, std::to_string(claim_id)};
   if (!is_loaded(script::get_script_state(object).definition_version()) ||
       is_waiting(state.id, call)) {
     return Progress::idle;
   }
-  return run_once(
+  const Progress progress = run_once(
       state.id, "script_claim", call, [&](game::Transaction& transaction, script::Host& host) {
         return get_runtime()->run_claim_outcome(transaction, host, claimant, is_granted);
       });
+  const Object* changed = writer_.get_store().find(claimant);
+  if (changed == nullptr ||
+      std::ranges::count(changed->data->key_claims(), claim_id, &proto::KeyClaim::id) == 0)
+    writer_.get_key_claims().erase_claim(claim_id);
+  return progress;
 }
 
 void ClaimSource::start_step(Slot /*slot*/) {

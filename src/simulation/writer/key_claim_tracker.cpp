@@ -25,13 +25,18 @@ void KeyClaimTracker::track_object(const Object& object) {
 }
 
 std::vector<ObjectId> KeyClaimTracker::poll_claims(Outbox& outbox) {
+  // The claims of absent objects never delay the turn of another.
+  const auto has_expired = [&](Claim& claim) {
+    return ++claim.absent_poll_count > max_absent_poll_count ||
+           claims_.size() > max_polled_claim_count;
+  };
   std::vector<ObjectId> roots;
   for (std::size_t count = std::min(claims_.size(), max_polled_claim_count); count > 0; --count) {
     auto entry = claims_.upper_bound(last_polled_id_);
     if (entry == claims_.end()) entry = claims_.begin();
     last_polled_id_ = entry->first;
     const Object* claimant = store_.find(entry->second.claimant);
-    if (claimant == nullptr ? ++entry->second.absent_poll_count > max_absent_poll_count
+    if (claimant == nullptr ? has_expired(entry->second)
                             : std::ranges::count(claimant->data->key_claims(), entry->first,
                                                  &proto::KeyClaim::id) == 0) {
       claims_.erase(entry);

@@ -32,6 +32,8 @@ class KeyClaimTracker {
   [[nodiscard]] std::vector<ObjectId> poll_claims(Outbox& outbox);
   // Returns the root of the claimant, if the reply is the outcome of a tracked claim.
   [[nodiscard]] std::optional<ObjectId> handle_reply(const proto::KeyReply& reply);
+  // Call it after the transaction that has finished the claim, whose object may become dormant.
+  void erase_claim(std::uint64_t id) { claims_.erase(id); }
   // Returns the oldest claim of `root` or of one of its contents, preferring one with an outcome.
   [[nodiscard]] std::optional<Claim> find_claim(ObjectId root) const;
   // Returns those that track_object has found since the last call.

@@ -10,16 +10,16 @@ namespace {
 
 // The history can finish a staff command before the sender has the result of its action.
 TEST(ActionSenderTest, KeepsTheSequencesAroundAFinishedCommandAfterARestart) {
-  const TestWorld world;
+  TestWorld world;
+  const ObjectId actor = world.builder.add_service_character(make_pose(500, 500));
   TestCity city(world, {.replica_count = 1});
   city.start_servers();
   const TemporaryDirectory directory;
   OperationLog log(directory.get_path());
   history::Database database = open_database(directory.get_path());
-  database.prepare("UPDATE service SET account = ?").run(get_account_name(world.spare_character));
+  database.prepare("UPDATE service SET account = ?").run(get_account_name(actor));
   const auto insert_operation = [&](std::uint64_t sequence, const proto::Action& action) {
-    return log.insert_operation(
-        {.actor = world.spare_character, .action_sequence = sequence, .action = action});
+    return log.insert_operation({.actor = actor, .action_sequence = sequence, .action = action});
   };
   const auto send_until_result = [&](std::int64_t id) {
     const ActionSender sender(
