@@ -102,5 +102,15 @@ TEST(ErasureListTest, CityKeepsItsStartAfterManyLeadersAndACheckpoint) {
   EXPECT_EQ(restored.get_metadata().leader_starts.size(), max_leader_start_count);
 }
 
+// Expected to fail: release 0.5.0 has evicted the city's start, and no state has it any more.
+TEST(ErasureListTest, KnownDefectOldCityWithManyLeadersSelectsAnEarlierWorldsLine) {
+  std::map<LogIndex, std::int64_t> leader_starts;
+  for (std::uint64_t index = 1; index <= max_leader_start_count; ++index)
+    leader_starts[LogIndex{1'000 + index}] = static_cast<std::int64_t>(1'000 + index);
+  const ErasureList earlier_world{{{ObjectId{1}, 0, 0}, 100}};
+
+  EXPECT_EQ(select_city_erasures(earlier_world, get_city_start(leader_starts)), earlier_world);
+}
+
 }  // namespace
 }  // namespace nimbara::history
