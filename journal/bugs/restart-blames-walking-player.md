@@ -6,3 +6,6 @@
 - **Fix.** After an adoption or a stall of the partition, the refusals of a second's worth of moves are silent
   corrections. They count moves, because a client may reconnect much later. The page shows no such event.
 - **Test.** `LevelMovementTest.ReportThatHasRunAheadDuringATakeoverIsNoViolation`.
+- **A bug of the fix.** An independent model tester found that below a clock rate of 20% every step counted as a stall, so
+  no violation was reported. Only an interval that exceeds the previous one counts now, as
+  `LevelMovementTest.DilationExcusesNoViolation` shows.

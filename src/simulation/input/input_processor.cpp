@@ -159,10 +159,12 @@ std::vector<ObjectId> InputProcessor::expire_characters(
 
 // As in CharacterMotion::silent_second_count, a stall counts as at most one second.
 void InputProcessor::discount_stall(Duration duration) {
-  if (duration <= std::max<Duration>(context_.step_duration, max_report_jitter)) return;
+  // A game follows a clock that stays slow.
+  const bool is_unexpected = duration > std::exchange(step_interval_, duration) + max_report_jitter;
+  if (!is_unexpected && duration <= 1s) return;
   const Instant now = context_.environment.get_time();
   for (auto& [id, controller] : controllers_) {
-    controller.excused_move_count = context_.definition.tick_hz();
+    if (is_unexpected) controller.excused_move_count = context_.definition.tick_hz();
     if (duration > 1s)
       controller.last_input_time = std::min(now, controller.last_input_time + duration - 1s);
   }

@@ -114,6 +114,7 @@ class InputProcessor {
   PartitionWriter& writer_;
   ScriptSystem& scripts_;
   ControllerTable controllers_;
+  Duration step_interval_ = context_.step_duration;  // Between the latest two steps.
   ActionScheduler scheduler_;
   std::map<ObjectId, TargetWait> waits_;  // By character.
   ActionWaitTracker wait_tracker_{context_, writer_};

@@ -480,6 +480,14 @@ TEST_F(LevelMovementTest, RefusalsWithinOneSecondAreOneViolation) {
   }
 }
 
+TEST_F(LevelMovementTest, DilationExcusesNoViolation) {
+  start_on_level();
+  ASSERT_EQ(run_action(alice_, make_action({}, "set_script_cost { cost_us: 1000000 }")),
+            proto::RESULT_OK);
+  for (int step = 0; step < 40; ++step) EXPECT_FALSE(try_report(400, 0));
+  EXPECT_THAT(collect_event_names(), testing::Contains("movement_violation"));
+}
+
 TEST_F(LevelMovementTest, ReportThatHasRunAheadDuringATakeoverIsNoViolation) {
   start_on_level();
   teleport_alice(600, 0);
