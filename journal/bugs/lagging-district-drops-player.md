@@ -13,3 +13,7 @@
   stands still during the copy, and for as long as shard 0 is down if the copy is incomplete: a step on the former level
   can't be undone.
 - **Tests.** `fixed/world_edits/lagging_district_drops_arriving_player.js` and `TerrainVersionTest`.
+- **Gaps of the fix.** An independent model tester found three: the driver of a waiting car fell when getting out, a
+  teleport in the lagging district overwrote the version, and a new character had none. A member that leaves its group
+  now inherits the version, no district lowers it, and an edit of a level puts it into the state of new characters.
+  `TerrainVersionTest` has the first two, and `ChangePlannerTest.NewCharactersAwaitOnlyTheLatestEditOfALevel` the last.

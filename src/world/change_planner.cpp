@@ -15,6 +15,7 @@
 #include <algorithm>
 
 #include "core/limits.h"
+#include "game/space/terrain_version.h"
 #include "game/transaction/content.h"
 #include "game/transaction/objects.h"
 #include "script/bindings/validation.h"
@@ -163,6 +164,29 @@ void require_edited_scripts(const proto::WorldDefinition& current,
     require_definition_version(character, current.version() + 1);
 }
 
+void keep_terrain_version(const proto::ObjectData& current, proto::WorldDefinition& definition) {
+  const proto::ServerState current_state = game::get_server_state(current);
+  if (current_state.terrain_version() == 0) return;
+  proto::ServerState state = game::get_server_state(definition.new_character());
+  state.set_terrain_version(current_state.terrain_version());
+  state.set_terrain_digest(current_state.terrain_digest());
+  definition.mutable_new_character()->set_server_state(state.SerializeAsString());
+}
+
+// A new character may spawn in a district that still copies the edited levels.
+void require_edited_levels(const proto::WorldDefinition& current,
+                           proto::WorldDefinition& definition) {
+  const auto get_collision = [](const proto::Level& level) {
+    return std::pair{level.instance(), level.collision().hash()};
+  };
+  if (current.districts().empty() || definition.spawn_points().empty() ||
+      std::ranges::equal(current.levels(), definition.levels(), {}, get_collision, get_collision))
+    return;
+  proto::ServerState state = game::get_server_state(definition.new_character());
+  game::set_terrain_version(definition, InstanceId{definition.spawn_points(0).instance()}, state);
+  definition.mutable_new_character()->set_server_state(state.SerializeAsString());
+}
+
 std::optional<PlannedChange> make_change(const World& world, const proto::WorldDefinition& current,
                                          std::span<const proto::WorldDefinition> other_definitions,
                                          std::size_t placement_byte_budget,
@@ -206,6 +230,7 @@ std::optional<PlannedChange> make_change(const World& world, const proto::WorldD
   }
   proto::WorldDefinition& definition = *plan.change.mutable_definition() = world.definition;
   inherit_type_history(current_content, content, plan.change);
+  keep_terrain_version(current.new_character(), definition);
   if (!content.scripts().empty() || !definition.levels().empty())
     require_edited_scripts(current, plan.change);
   definition.set_content(content.SerializeAsString());
@@ -217,6 +242,7 @@ std::optional<PlannedChange> make_change(const World& world, const proto::WorldD
       definition.SerializeAsString() == current.SerializeAsString())
     return std::nullopt;
   definition.set_version(current.version() + 1);
+  require_edited_levels(current, definition);
   plan.types_with_added_on_create =
       list_types_with_added_on_create(world, std::move(current_content));
   return plan;

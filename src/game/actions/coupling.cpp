@@ -10,6 +10,7 @@
 #include "game/space/speed.h"
 #include "game/space/speed_limit.h"
 #include "game/space/terrain.h"
+#include "game/space/terrain_version.h"
 #include "game/transaction/objects.h"
 
 namespace nimbara::game {
@@ -118,7 +119,9 @@ void gather_group(Transaction& transaction, ObjectId member, const Object& carri
 // wall or a door, or into a hill.
 void free_detached_child(Transaction& transaction, const Object& child,
                          const Object& steering_root) {
-  if (child.id == steering_root.id || !has_level(transaction, child)) return;
+  if (child.id == steering_root.id) return;
+  inherit_terrain_version(transaction, child.id, steering_root);
+  if (!has_level(transaction, child)) return;
   inherit_body_state(transaction, child.id, steering_root);
   const ObstacleMap* obstacles = transaction.get_obstacles();
   if (obstacles != nullptr && child.pose.position != steering_root.pose.position &&

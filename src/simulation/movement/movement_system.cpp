@@ -79,6 +79,10 @@ void MovementSystem::require_terrain(const Object& root) {
 void MovementSystem::refresh_root(const Object& root) {
   get_state(root).discard_plan();
   if (!root.has_pose) return;
+  // It may have left a group that awaits a level.
+  if (const std::uint64_t version = game::get_saved_terrain_version(context_.definition, root);
+      version > context_.terrain_version)
+    awaited_terrain_versions_.try_emplace(root.id, version);
   const proto::PublicState public_state = game::get_public_state(*root.data);
   get_state(root).is_stopped = public_state.is_frozen() ||
                                (root.is_lent() && game::is_stopped_by_loan(*root.data)) ||

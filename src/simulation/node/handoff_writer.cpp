@@ -30,14 +30,11 @@ void save_recent_path(PartitionWriter& writer, ObjectId id) {
                          [&](game::Transaction& transaction) { transaction.set_state(id, state); });
 }
 
-// A root that awaits a later level passes that version on.
 void save_terrain_version(const proto::WorldDefinition& definition, PartitionWriter& writer,
                           ObjectId member) {
   const ObjectStore& store = writer.get_store();
   const Object& root = store.get(game::find_steering(store, store.get(member)).root);
-  if (root.layers == 0 || !game::has_outdated_terrain_version(definition, root) ||
-      game::get_required_terrain_version(definition, root) > definition.version())
-    return;
+  if (root.layers == 0 || !game::has_outdated_terrain_version(definition, root)) return;
   writer.run_transaction(root.id, "terrain_version", [](game::Transaction& transaction) {
     game::save_terrain_version(transaction, transaction.get_actor_id());
   });

@@ -9,7 +9,7 @@ class TerrainVersionTest : public RulesFixture {
  protected:
   TerrainVersionTest() {
     definition_ = make_definition_with_level(/*shard=*/0, /*version=*/7, "bridge");
-    EXPECT_EQ(run_as(alice, make_teleport_action({}, make_pose(110, 100))), proto::RESULT_OK);
+    EXPECT_EQ(run_as(alice, make_teleport_action({}, make_pose(102, 100))), proto::RESULT_OK);
   }
 
   static proto::WorldDefinition make_definition_with_level(std::uint32_t shard,
@@ -38,6 +38,19 @@ TEST_F(TerrainVersionTest, OnlyADistrictWithAnEarlierAndDifferentLevelWaits) {
 
 TEST_F(TerrainVersionTest, FirstShardAwaitsNoEditThatItHasLost) {
   EXPECT_EQ(get_required_version(/*shard=*/0, /*version=*/6, "street"), 6U);
+}
+
+TEST_F(TerrainVersionTest, MemberThatLeavesAWaitingGroupWaitsToo) {
+  definition_ = make_definition_with_level(/*shard=*/1, /*version=*/6, "street");
+  ASSERT_EQ(run_as(alice, bob, "grapple {}"), proto::RESULT_OK);
+  ASSERT_EQ(run_as(bob, {}, "release {}"), proto::RESULT_OK);
+  EXPECT_EQ(get_saved_terrain_version(definition_, store_.get(bob)), 7U);
+}
+
+TEST_F(TerrainVersionTest, TeleportInTheLaggingDistrictKeepsTheVersion) {
+  definition_ = make_definition_with_level(/*shard=*/1, /*version=*/6, "street");
+  ASSERT_EQ(run_as(alice, make_teleport_action({}, make_pose(103, 100))), proto::RESULT_OK);
+  EXPECT_EQ(get_saved_terrain_version(definition_, store_.get(alice)), 7U);
 }
 
 TEST_F(TerrainVersionTest, VersionIsSavedOnceForEachEditAndNeverWithoutALevel) {

@@ -97,6 +97,23 @@ TEST_F(ChangePlannerTest, RemembersWeapons) {
   EXPECT_FALSE(plan_next_change());
 }
 
+TEST_F(ChangePlannerTest, NewCharactersAwaitOnlyTheLatestEditOfALevel) {
+  World world = parse_world(files);
+  proto::WorldDefinition definition = *authority.get_metadata().definition;
+  definition.add_districts();
+  const auto apply_world = [&] {
+    definition = plan_change(world, definition).value_or(PlannedChange{}).change.definition();
+    return game::get_server_state(definition.new_character()).terrain_version();
+  };
+  EXPECT_EQ(apply_world(), 0U);
+  world.definition.add_levels()->mutable_collision()->set_hash("bridge");
+  const std::uint64_t version = apply_world();
+  EXPECT_EQ(version, definition.version());
+  EXPECT_FALSE(plan_change(world, definition));
+  world.definition.set_interaction_radius_m(3);
+  EXPECT_EQ(apply_world(), version);
+}
+
 TEST_F(ChangePlannerTest, RenamingAPlacementNeverCreatesItAgain) {
   std::string& text = files["world/vault.toml"] =
       "[placements.vault]\ntype = 'account'\nbalance = 9\n";
