@@ -33,6 +33,14 @@ A client gets no element beyond the exit radius of its viewpoint. The snapshots 
 | A private snapshot without the distant members | Not built. It copies every member of most tiles for each view. |
 | A mask, and shared bytes only while it is empty (chosen) | A crowd inside the radius needs one comparison with its snapshot's bounds. A crowd on the edge is encoded for each viewer. |
 
+The servers before and after these and other fixes ran alternately, three times each, on two CPUs of a busy machine. The load had 200 players in a plaza and 100 elsewhere, among 15,000 objects.
+
+| Measure | Before | After |
+|---|---|---|
+| The gateway's CPU time per player-second, µs | 841 to 930 | 935 to 1,052 |
+| The median round, ms | 3.9 to 4.7 | 4.9 to 5.8 |
+| Mean downlink, kB/s | 19.4 | 15.0 |
+
 ## Missed updates with spare CPU time
 
 An independent model tester had reported four loads with a completeness below 0.999. The loads were not kept, so `scenarios/views/` has new ones, for four CPUs of a busy machine. A temporary
