@@ -24,12 +24,9 @@ bool has_divided_link(const FrameScope& scope) {
 }  // namespace
 
 bool ClientView::has_withheld_group(ViewWorkspace& workspace, const Object& viewer) {
-  return has_withheld_object(make_scope(workspace, viewer));
-}
-
-bool ClientView::has_withheld_object(const FrameScope& scope) {
+  const FrameScope scope = make_scope(workspace, viewer);
   return std::ranges::any_of(scope.withheld.frozen_ids, [&](ObjectId id) {
-    const Tile* tile = scope.workspace.world.get_tiles().find_location(id).tile;
+    const Tile* tile = workspace.world.get_tiles().find_location(id).tile;
     return tile != nullptr && scope.is_in_range(tile->key);
   });
 }
@@ -54,7 +51,7 @@ void ClientView::write_frame(ViewWorkspace& workspace, FramePlan plan, const Obj
   workspace.output.truncate_bytes(0);
   // A former member may be out of range.
   if (own_group_layer_.write_section(scope, base_layer_)) needs_viewpoint_ = true;
-  plan.may_lack_objects |= has_withheld_object(scope) || has_divided_link(scope);
+  plan.may_lack_objects |= !scope.withheld.is_empty() || has_divided_link(scope);
   add_urgent_updates(scope, plan);
   removed_ids_ = scope.withheld.removed_ids;
   if (plan.has_tile_updates) {

@@ -39,7 +39,6 @@ class ClientView {
   };
 
   [[nodiscard]] FrameScope make_scope(ViewWorkspace& workspace, const Object& viewer);
-  [[nodiscard]] static bool has_withheld_object(const FrameScope& scope);
   // Adds the tile updates that can't wait for their slot.
   void add_urgent_updates(const FrameScope& scope, FramePlan& plan) const;
   [[nodiscard]] bool is_viewpoint_due(const FrameScope& scope, const FramePlan& plan) const;
