@@ -9,3 +9,7 @@
 - **What failed.** The first fix kept the ray. `ClosedRoomTest` then left a room: a ray ignores a door that contains its
   end, and the rider walked out of that door on the other side.
 - **Test.** `LevelMovementTest.RiderOfATrailerLeavesItNeitherInsideTheRampNorAtADoor`.
+- **A bug of the fix.** An independent model tester found that a player whom a script had coupled to a prop was moved
+  to it through a closed door. A root that can't steer now gathers nobody, as
+  `LevelMovementTest.PlayerWhoLeavesAFixedObjectPassesNoDoor` shows. A root that can steer counts as having moved,
+  because nothing saved tells otherwise.

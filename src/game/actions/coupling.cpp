@@ -116,10 +116,10 @@ void gather_group(Transaction& transaction, ObjectId member, const Object& carri
 }
 
 // On a level only `steering_root` has collided, so the offset of `child` may have taken it behind a
-// wall or a door, or into a hill.
+// wall or a door, or into a hill. A shop or a prop has taken it nowhere.
 void free_detached_child(Transaction& transaction, const Object& child,
                          const Object& steering_root) {
-  if (child.id == steering_root.id) return;
+  if (child.id == steering_root.id || !can_steer(steering_root)) return;
   inherit_terrain_version(transaction, child.id, steering_root);
   if (!has_level(transaction, child)) return;
   inherit_body_state(transaction, child.id, steering_root);

@@ -31,6 +31,11 @@ BodyState get_body_state(const Object& root) {
 
 }  // namespace
 
+bool can_steer(const Object& root) {
+  const proto::Kind kind = get_kind(root);
+  return kind == proto::KIND_PLAYER_CHARACTER || kind == proto::KIND_PLAYER_VEHICLE || is_npc(kind);
+}
+
 CharacterMotion decode_motion(const Object& character) {
   const auto [counters, offset] = character.motion_state;
   const bool is_report = report_field.read_value(counters) != 0;

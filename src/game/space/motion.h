@@ -25,6 +25,8 @@ struct CharacterMotion {
   bool operator==(const CharacterMotion&) const = default;
 };
 
+// Returns whether moves or a route can displace a group that follows `root`.
+[[nodiscard]] bool can_steer(const Object& root);
 [[nodiscard]] CharacterMotion decode_motion(const Object& character);
 [[nodiscard]] MotionState encode_motion(CharacterMotion motion, const Pose& pose);
 [[nodiscard]] PackedBody get_packed_body(MotionState state);

@@ -2,16 +2,12 @@
 
 #include <algorithm>
 
+#include "game/space/motion.h"
 #include "game/space/terrain.h"
 #include "game/transaction/objects.h"
 
 namespace nimbara::game {
 namespace {
-
-bool can_steer(const Object& root) {
-  const proto::Kind kind = get_kind(root);
-  return kind == proto::KIND_PLAYER_CHARACTER || kind == proto::KIND_PLAYER_VEHICLE || is_npc(kind);
-}
 
 // Returns 0 for an instance without a level.
 std::uint64_t digest_level(const proto::WorldDefinition& definition, InstanceId instance) {

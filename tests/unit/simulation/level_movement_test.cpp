@@ -445,6 +445,19 @@ TEST_F(LevelMovementTest, RiderOfATrailerLeavesItNeitherInsideTheRampNorAtADoor)
   }
 }
 
+TEST_F(LevelMovementTest, PlayerWhoLeavesAFixedObjectPassesNoDoor) {
+  const ObjectId bar = add_object(game::make_container({}, make_pose(481, 100)));
+  const ObjectId door = add_object(game::make_door({}, make_pose(483, 100)));
+  start_on_level(R"(scripts { name: 'main.lua' source:
+      'nimbara.define_action("sit", function(player, _, bar) nimbara.couple(player, bar) end)' })");
+  for (const auto& [target, text] : {std::pair{door, "toggle_door {}"},
+                                     {bar, "script { name: 'sit' }"},
+                                     {door, "toggle_door {}"},
+                                     {alice_, "detach_object {}"}})
+    ASSERT_EQ(run_action(alice_, make_action(target, text)), proto::RESULT_OK) << text;
+  EXPECT_EQ(get_x_m(alice_), 485);
+}
+
 TEST_F(LevelMovementTest, PlayerCarriesAnNpcWithoutHealth) {
   const ObjectId npc =
       add_object(game::make_npc(proto::KIND_NPC_PEDESTRIAN, {}, make_pose(484, 100), {}));
