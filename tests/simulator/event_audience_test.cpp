@@ -57,13 +57,15 @@ struct Outcomes {
   std::vector<std::string> violations;
 };
 
-// Neither long round trips nor steps of the wall clocks are faults.
+// Long round trips, steps of the wall clocks and rolling restarts are no faults.
 struct Conditions {
   enum class Distance : std::uint8_t { none, between_hosts, between_districts };
 
   bool has_faults = false;
   Distance distance = Distance::none;  // Where the round trip is 60 to 200 ms.
   bool has_clock_steps = false;
+  bool has_rolling_restarts = false;
+  bool has_leader_faults = false;  // With has_faults, instead of the outages of whole shards.
 };
 
 class EventRun {
@@ -81,7 +83,8 @@ class EventRun {
     if (conditions_.distance != Conditions::Distance::none) add_distance();
     for (int episode = 0; episode < 4; ++episode) {
       send_actions();
-      if (conditions_.has_faults) run_fault();
+      if (conditions_.has_faults) conditions_.has_leader_faults ? run_leader_fault() : run_fault();
+      if (conditions_.has_rolling_restarts) run_rolling_restart();
       send_actions();
       advance_time(conditions_.has_faults ? 5s : 1s);
     }
@@ -200,6 +203,48 @@ class EventRun {
     city_.cluster.get_network().heal();
   }
 
+  // A leader ends or pauses, perhaps with a gateway, or its shard is cut off from the other shards.
+  void run_leader_fault() {
+    const auto shard = static_cast<ShardId>(draw_index(shard_count_));
+    const SimulatedCity::Replica* leader = city_.find_leader(shard);
+    std::vector<SimulatedHost*> hosts;
+    if (leader == nullptr || draw_index(2) == 0) {
+      for (const SimulatedCity::Replica& replica : city_.replicas) {
+        for (const SimulatedCity::Replica& peer : city_.replicas) {
+          if ((replica.shard == shard) != (peer.shard == shard))
+            city_.cluster.get_network().block(*replica.host, *peer.host);
+        }
+      }
+    } else {
+      hosts.push_back(leader->host);
+    }
+    if (draw_index(2) == 0) hosts.push_back(city_.gateways[draw_index(city_.gateways.size())]);
+    const bool is_pause = draw_index(2) == 0;
+    for (SimulatedHost* host : hosts) is_pause ? host->pause() : host->kill();
+    send_actions();
+    advance_time(std::array{0s, 3s, 17s}[draw_index(3)]);
+    send_actions();
+    for (SimulatedHost* host : hosts) is_pause ? host->resume() : host->restart();
+    city_.cluster.get_network().heal();
+  }
+
+  // The replicas of one shard restart, and then the gateways.
+  void run_rolling_restart() {
+    const auto shard = static_cast<ShardId>(draw_index(shard_count_));
+    std::vector<SimulatedHost*> hosts;
+    for (const SimulatedCity::Replica& replica : city_.replicas) {
+      if (replica.shard == shard) hosts.push_back(replica.host);
+    }
+    hosts.insert(hosts.end(), city_.gateways.begin(), city_.gateways.end());
+    for (SimulatedHost* host : hosts) {
+      host->request_shutdown();
+      send_actions();
+      while (host->is_running()) advance_time(100ms);
+      host->restart();
+      advance_time(2s);
+    }
+  }
+
   void check_session(const EventOracle& oracle, std::size_t player_index,
                      Outcomes& outcomes) const {
     const ObjectId character = city_.players[player_index].character;
@@ -281,6 +326,15 @@ TEST(EventAudienceTest, NoFlagWithDistantDistricts) {
 
 TEST(EventAudienceTest, NoFlagWithClockSteps) {
   EXPECT_GT(run_seeds({.has_clock_steps = true}).skipped_count, 0U);
+}
+
+TEST(EventAudienceTest, NoFlagWithRollingRestarts) {
+  EXPECT_GT(run_seeds({.has_rolling_restarts = true}).skipped_count, 0U);
+}
+
+TEST(EventAudienceTest, LeaderFaultsAndPartitionsCauseNoLeakAndNoSilentLoss) {
+  const Outcomes outcomes = run_seeds({.has_faults = true, .has_leader_faults = true});
+  EXPECT_LT(outcomes.flagged_count, outcomes.delivered_count / 4);
 }
 
 TEST(EventAudienceTest, FaultsCauseNoLeakAndNoSilentLoss) {
