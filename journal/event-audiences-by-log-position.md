@@ -27,10 +27,24 @@ A barrier is a record, not a leader's applied index, because a deposed leader wo
 recovery: event indexes include the count of recoveries, so a lost barrier still precedes every later event. A restore erases the saved
 barriers, since its cut may precede them and its shards may differ.
 
+## Results
+
+`EventAudienceTest` ran seeds from 2000, each on 1, 2 or 4 simulated shards. No run had a leak or a silent loss.
+
+| Conditions | Seeds | Delivered | Flag instead |
+|---|---|---|---|
+| No fault: fast links, 60 to 200 ms between all hosts, the same between districts, and steps of the wall clocks | 4 × 150 | 47,716 | 0 |
+| Outages of whole shards and gateways, without and with those round trips and steps | 2 × 170 | 43,242 | 11 |
+
+The design had missed that a wait changes the order of handlers. An independent model tester found eight regressions in half an hour:
+[reordered changes](bugs/barrier-wait-reordered-memberships.md), [a starved command](bugs/loans-starved-staff-membership.md),
+[a cancelled hit](bugs/barrier-wait-cancelled-hit.md), [long waits](bugs/barrier-rounds-delayed-input.md) and
+[a false gap](bugs/old-join-raised-gap-at-login.md).
+
 ## Costs and remaining limits
 
 - With several shards, a transaction that changes a membership runs twice, and waits for one commit in every shard. While a shard stops, it
-  waits up to 0.7 s, or 3 s if the two leaders had no link.
+  waits up to 0.7 s, or 3 s if the two leaders had no link or its disks hang. Later writers of that character wait too.
 - Each record with a channel or area event has one index per shard, and so does each character that has changed a membership.
 - A migration can't wait, so its changes have no barriers, and concurrent chat of another shard raises the flag.
 - World times still order a move against another shard's area event within one transit, where a barrier for every step is unaffordable.

@@ -90,7 +90,8 @@ TEST(SimulatedViewTest, RandomFaultsAtLongRoundTripsViolateNoViewPromise) {
   const std::uint64_t first_seed = read_environment_number("NIMBARA_FIRST_SEED", 1);
   const std::uint64_t seed_count = read_environment_number("NIMBARA_SEED_COUNT", 30);
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    const RandomRunResult result = simulate_random_run(seed, /*has_users=*/false, set_long_round_trips);
+    const RandomRunResult result =
+        simulate_random_run(seed, /*has_users=*/false, set_long_round_trips);
     EXPECT_THAT(result.violations, testing::IsEmpty()) << "seed " << seed << '\n'
                                                        << result.fault_description;
   }

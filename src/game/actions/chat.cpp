@@ -62,6 +62,7 @@ void set_channel_membership(Transaction& transaction, ObjectId character,
   require(channel != broadcast_channel, proto::RESULT_NOT_PERMITTED);
   const Object object = transaction.get_object(character);
   require(get_kind(object) == proto::KIND_PLAYER_CHARACTER, proto::RESULT_WRONG_KIND);
+  transaction.record_membership_assignment(character);
   if (is_channel_member(object, channel) == is_member) return;
   proto::ControllerState state = get_controller_state(*object.data);
   auto& channels = *state.mutable_channels();

@@ -69,6 +69,10 @@ class Transaction {
            definition_.districts_size() > 1;
   }
 
+  // A rule has assigned a membership of `character`, perhaps with the value that it already had.
+  void record_membership_assignment(ObjectId character) { member_ids_.insert(character); }
+  [[nodiscard]] const std::set<ObjectId>& get_member_ids() const { return member_ids_; }
+
   struct Savepoint {
     int operation_count = 0;
     int event_count = 0;
@@ -206,6 +210,7 @@ class Transaction {
   std::uint32_t reserved_counter_ = 0;
   proto::Transaction record_;
   std::set<ObjectId> read_pose_ids_;
+  std::set<ObjectId> member_ids_;
   // Both have the operation count after the first assignment, so that roll_back can remove it.
   std::map<ObjectId, int> teleports_;
   std::map<ObjectId, int> routes_;

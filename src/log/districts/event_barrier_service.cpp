@@ -28,6 +28,7 @@ void EventBarrierService::handle_shard_request(ConnectionId connection, ShardId 
 }
 
 void EventBarrierService::handle_answer(const proto::ShardMessage& answer) {
+  late_shards_.erase(ShardId{answer.source_shard()});
   if (!round_ || round_->id != answer.saved_event_barrier()) return;
   round_->indexes.at(answer.source_shard()) =
       to_number(get_known_index(answer.known_indexes(), ShardId{answer.source_shard()}));
@@ -63,15 +64,22 @@ Instant EventBarrierService::poll(Instant now) {
     round_.reset();
   }
   if (!round_ && !waiting_requests_.empty()) start_round(now);
-  if (!round_) return Instant::max();
-  if (now < round_->repeat_time) return round_->repeat_time;
+  if (!round_ && late_shards_.empty()) return Instant::max();
+  if (now >= repeat_time_) send_requests(now);
+  return repeat_time_;
+}
+
+void EventBarrierService::send_requests(Instant now) {
+  repeat_time_ = now + repeat_interval;
   proto::ShardMessage message;
-  message.set_event_barrier_request(round_->id);
-  for (ShardId shard{}; to_number(shard) < round_->indexes.size(); shard = get_successor(shard)) {
-    if (shard != get_own_shard() && round_->indexes[to_number(shard)] == 0)
+  message.set_event_barrier_request(latest_round_id_);
+  const auto shard_count = get_shard_count(*authority_.get_metadata().definition);
+  for (ShardId shard{}; to_number(shard) < shard_count; shard = get_successor(shard)) {
+    if (shard != get_own_shard() &&
+        (round_ ? round_->indexes[to_number(shard)] == 0 : late_shards_.contains(shard))) {
       links_.send(shard, message);
+    }
   }
-  return round_->repeat_time = now + repeat_interval;
 }
 
 void EventBarrierService::start_round(Instant now) {
@@ -79,14 +87,20 @@ void EventBarrierService::start_round(Instant now) {
                  .id = std::max<std::uint64_t>(environment_.draw_random_number(), 1),
                  .deadline = now + round_timeout};
   round_->indexes.resize(get_shard_count(*authority_.get_metadata().definition));
+  latest_round_id_ = round_->id;
+  repeat_time_ = now;
   handle_shard_request({}, get_own_shard(), round_->id);
 }
 
 bool EventBarrierService::is_round_complete(Instant now) {
+  if (round_->indexes[to_number(get_own_shard())] == 0) return false;
   for (ShardId shard{}; to_number(shard) < round_->indexes.size(); shard = get_successor(shard)) {
-    if (round_->indexes[to_number(shard)] != 0) continue;
-    if (shard == get_own_shard() || (now < round_->deadline && !links_.is_unreachable(shard)))
-      return false;
+    if (round_->indexes[to_number(shard)] != 0 || late_shards_.contains(shard) ||
+        links_.is_unreachable(shard)) {
+      continue;
+    }
+    if (now < round_->deadline) return false;
+    late_shards_.insert(shard);
   }
   return true;
 }

@@ -36,7 +36,6 @@ class EventBarrierService {
     std::uint64_t id = 0;
     std::vector<std::uint64_t> indexes;  // By shard; 0 until its barrier is saved.
     Instant deadline;
-    Instant repeat_time;
   };
   // A barrier that is proposed and not yet applied.
   struct Proposal {
@@ -47,6 +46,7 @@ class EventBarrierService {
   [[nodiscard]] ShardId get_own_shard() const {
     return ShardId{authority_.get_metadata().definition->shard()};
   }
+  void send_requests(Instant now);
   void start_round(Instant now);
   [[nodiscard]] bool is_round_complete(Instant now);
 
@@ -57,6 +57,10 @@ class EventBarrierService {
   RecordProposer& proposer_;
   Requests waiting_requests_;  // They arrived after the start of `round_`.
   std::optional<Round> round_;
+  std::uint64_t latest_round_id_ = 0;
+  Instant repeat_time_;
+  // They have missed a round's deadline. No round waits for them until they answer again.
+  std::set<ShardId> late_shards_;
   std::map<ShardId, Proposal> proposals_;  // By source, which may be this shard.
 };
 

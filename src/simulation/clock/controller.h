@@ -22,7 +22,9 @@ struct Controller {
   Duration offer_expiry_world_time = Duration::max();  // The earliest.
 
   std::map<std::uint64_t, proto::Input> actions;  // By sequence; none has been applied.
-  std::optional<proto::Input> deferred_login;     // Or a logout, while the character is locked.
+  // By sequence, with several shards: the first request for barriers after the action's arrival.
+  std::map<std::uint64_t, std::uint64_t> barrier_request_numbers;
+  std::optional<proto::Input> deferred_login;  // Or a logout, while the character is locked.
   std::optional<proto::Input> deferred_user_copy;
   std::optional<proto::Input> deferred_revocation;  // Or a cancellation.
   bool is_expiry_deferred = false;                  // The input timeout has passed.

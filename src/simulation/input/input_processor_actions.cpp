@@ -152,6 +152,11 @@ void InputProcessor::accept_action(const Object& character, Controller& controll
   const std::uint64_t acknowledged_sequence = action.acknowledged_sequence();
   const std::uint64_t sequence = action.sequence();
   const bool is_returned = input.return_count() > 0;
+  if (context_.definition.districts_size() > 1 && !controller.actions.contains(sequence)) {
+    auto& numbers = controller.barrier_request_numbers;
+    numbers.erase(numbers.begin(), numbers.upper_bound(last_sequence));
+    numbers[sequence] = context_.event_barriers.get_next_number();
+  }
   proto::Input::Action& queued =
       *controller.actions.try_emplace(sequence, std::move(input)).first->second.mutable_action();
   queued.set_acknowledged_sequence(std::max(queued.acknowledged_sequence(), acknowledged_sequence));
@@ -420,10 +425,14 @@ bool InputProcessor::execute_action(ObjectId id, const proto::Input::Action& inp
       record_result(transaction, game::run_action(transaction, refused));
     });
   };
+  // One round of barriers serves all the actions that have arrived before it.
+  const auto& numbers = controllers_.at(id).barrier_request_numbers;
+  const auto number = numbers.find(input.sequence());
+  const std::uint64_t barrier_request_number = number == numbers.end() ? 0 : number->second;
   if (is_scripted && parsed.refusal == proto::RESULT_OK) {
     waits_.erase(id);
     if (!scripts_.get_actions().run_action(id, input, parsed, get_priority_advance(id),
-                                           record_result))
+                                           barrier_request_number, record_result))
       return false;
     record_missing_result();
     return true;
@@ -431,8 +440,7 @@ bool InputProcessor::execute_action(ObjectId id, const proto::Input::Action& inp
   std::set<ObjectId> stopped_root_ids;
   bool lacks_barrier = false;
   const auto rule = [&](game::Transaction& transaction) {
-    if (const ScriptJob* job = scripts_.get_jobs().find_job(JobType::action, id))
-      job->supply_event_barrier(transaction);
+    supply_barrier_indexes(context_.event_barriers, barrier_request_number, transaction);
     transaction.get_record().set_action_sequence(input.sequence());
     record_result(transaction, game::run_action(transaction, parsed));
     stopped_root_ids = writer_.collect_roots_to_stop(transaction);

@@ -167,11 +167,7 @@ Instant Partition::poll() {
     writer_.receive_message(message);
     refresh_changed_roots();
   }
-  for (const auto& [message, barrier_indexes] : memberships_.take_released_messages()) {
-    if (!has_object(ObjectId{message.target()}) || loans_.defer_message(message)) continue;
-    writer_.receive_message(message, barrier_indexes);
-    refresh_changed_roots();
-  }
+  apply_membership_commands();
   const Slot current_slot = context_.get_current_slot();
   const Slot previous_slot = scheduler_.get_covered_slot();
   scheduler_.follow_clock(current_slot);
@@ -226,6 +222,14 @@ void Partition::retry_handlers() {
 }
 
 // What has waited for a root runs before the root is lent again. Each part may seal or delete it.
+void Partition::apply_membership_commands() {
+  for (const auto& [message, barrier_indexes] : memberships_.take_released_messages()) {
+    if (!has_object(ObjectId{message.target()})) continue;
+    writer_.receive_message(message, barrier_indexes);
+    refresh_changed_roots();
+  }
+}
+
 void Partition::resume_unlocked_roots() {
   refresh_changed_roots();
   for (const ObjectId id : loans_.take_unlocked_roots()) {
@@ -238,6 +242,7 @@ void Partition::resume_unlocked_roots() {
     const bool has_new_login = has_queued_login(store_.get(id));
     scripts_.adopt_root(id);
     if (has_new_login) run_login_handlers(id);
+    apply_membership_commands();  // Before the next loan.
     for (const proto::Message& message : loans_.take_deferred_messages(id)) {
       if (has_object(id)) handle_message(message);
     }

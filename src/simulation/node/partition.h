@@ -67,6 +67,7 @@ class Partition {
   void hand_off(std::span<const PlannedHandoff> handoffs);
   void seal_groups(std::span<const ObjectId> root_ids);
   void resume_unlocked_roots();
+  void apply_membership_commands();
   void remove_root(ObjectId id);
   // For a root that is no longer in the store.
   void release_root(ObjectId id);
@@ -83,7 +84,7 @@ class Partition {
   MovementSystem movement_{context_, writer_, inputs_.get_controllers(), planner_};
   AttackQueue attacks_{context_, writer_, scripts_.get_messages()};
   GoodsQueue goods_{context_, scripts_.get_jobs()};
-  MembershipQueue memberships_{context_};
+  MembershipQueue memberships_{context_, writer_, scripts_.get_jobs()};
   StepScheduler scheduler_;
   HandoffWriter handoffs_{context_, writer_, inputs_, scripts_, loans_, movement_, scheduler_};
   DormancyPlanner dormancy_{context_.environment, store_, scripts_};

@@ -209,15 +209,20 @@ void JobRunner::request_prerequisites(ScriptJob& job, const game::Transaction& t
     outcome.error.clear();
     outcome.exceeded_limit.clear();
   }
-  if (!outcome.must_rerun && !outcome.has_failed())
-    outcome.must_rerun = job.await_reservations(writes);
   if (outcome.must_rerun) return;
+  // The barrier's round runs during a wait for reservations too.
+  if (transaction.lacks_barrier_indexes()) job.request_event_barrier();
+  if (!outcome.has_failed() && job.await_reservations(writes)) {
+    job.reserve_members(transaction.get_member_ids());
+    outcome.must_rerun = true;
+    return;
+  }
   std::set<ObjectId> root_ids = writer_.collect_roots_to_stop(transaction);
   if (!root_ids.empty()) {
     job.request_stopped_loans(std::move(root_ids));
     outcome.must_rerun = true;
   } else if (transaction.lacks_barrier_indexes()) {
-    job.request_event_barrier();
+    job.reserve_members(transaction.get_member_ids());
     outcome.must_rerun = true;
   }
 }

@@ -142,6 +142,7 @@ Progress MessageSource::run_next_message(ObjectId id) {
   }
   if (result == JobResult::refused) writer_.refuse_message(message);
   message_keys_.erase(get_key(message));
+  inbox.attack_paths.erase(message.id());
   inbox.messages.erase(entry);
   if (inbox.messages.empty() && inbox.waiting_messages.empty()) messages_.erase(id);
   return Progress::advanced;
@@ -166,8 +167,11 @@ JobResult MessageSource::run_message(const proto::Message& message) {
     const proto::MessagePayload payload = parse_payload(message);
     if (!payload.has_health_change())
       return get_runtime()->run_message(transaction, host, message, payload.script());
+    const auto [path, is_first_run] =
+        messages_.at(ObjectId{message.target()}).attack_paths.try_emplace(message.id());
+    if (is_first_run) path->second = writer_.get_pose_history().get_path(transaction.get_actor());
     return get_runtime()->run_attack(transaction, host, message, payload.health_change(),
-                                     writer_.get_pose_history().get_path(transaction.get_actor()));
+                                     path->second);
   };
   return jobs_.run_background_handler(
       ObjectId{message.target()}, get_retry_key(message), handler,

@@ -32,6 +32,8 @@ class MessageSource final : public HandlerSource {
     Messages messages;
     // Those whose jobs wait, by RetryKey::name. Each has its key in `messages`.
     std::map<std::string, Messages::node_type> waiting_messages;
+    // By message id: the target's path at an attack's first run, which a wait must not outdate.
+    std::map<std::uint64_t, std::vector<Vector3>> attack_paths;
     bool has_new_delivery = false;  // Since the last request for more.
   };
 

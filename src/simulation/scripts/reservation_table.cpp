@@ -106,6 +106,7 @@ WriteSet WriteSet::collect(game::Transaction& transaction) {
       if (state != nullptr && state->layers != 0) writes.visible_states.push_back(*state);
     }
   }
+  std::ranges::copy(transaction.get_member_ids(), std::back_inserter(writes.ids));
   for (const proto::WorldField& field : transaction.get_record().world_fields())
     writes.world_field_names.push_back(field.name());
   return writes;

@@ -59,6 +59,7 @@ bool ScriptActionRunner::prepare_action(ObjectId actor, bool is_privileged,
 
 bool ScriptActionRunner::run_action(ObjectId actor, const proto::Input::Action& input,
                                     const game::ParsedAction& parsed, Duration priority_advance,
+                                    std::uint64_t barrier_request_number,
                                     const ResultRecorder& record_result) {
   if (jobs_.is_blocked(JobType::action, actor)) return false;
   const auto id_count = id_counts_.find(actor);
@@ -70,6 +71,7 @@ bool ScriptActionRunner::run_action(ObjectId actor, const proto::Input::Action& 
   last_actor_ = actor;
   const auto handler = [&](game::Transaction& transaction, script::Host& host) {
     transaction.get_record().set_action_sequence(input.sequence());
+    supply_barrier_indexes(context_.event_barriers, barrier_request_number, transaction);
     script::Outcome outcome = context_.scripts.get_runtime()->run_action(transaction, host, parsed,
                                                                          input.is_privileged());
     if (!outcome.must_rerun) record_result(transaction, outcome.result);

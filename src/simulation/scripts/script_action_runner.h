@@ -21,7 +21,7 @@ class ScriptActionRunner {
   // Returns false if the handler waits. Otherwise `record_result` has completed the transaction.
   bool run_action(ObjectId actor, const proto::Input::Action& input,
                   const game::ParsedAction& parsed, Duration priority_advance,
-                  const ResultRecorder& record_result);
+                  std::uint64_t barrier_request_number, const ResultRecorder& record_result);
   [[nodiscard]] bool has_waiting_action(ObjectId actor) const {
     return jobs_.find_job(JobType::action, actor) != nullptr;
   }

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration poll_interval = 10ms;
 constexpr Duration timeout = 20s;
+// Outlasts the longest wait for barriers, and the round before it.
+constexpr Duration member_reservation_duration = 7s;
 // An edit's on_create may wait for another one that needs its parties, and only the expiry of its
 // pin ends that. So the pin starts short, and exceeds first_duration only for an old job.
 constexpr Duration first_creation_pin_duration = 40ms;
@@ -38,6 +40,7 @@ ScriptJob::ScriptJob(SessionContext& context, PartitionWriter& writer, PartyInde
 }
 
 ScriptJob::~ScriptJob() {
+  parties_.get_reservations().remove_reader(member_reader_);
   parties_.get_reservations().remove_reader(reader_);
   parties_.remove_pin(number_, pin_);
 }
@@ -149,14 +152,6 @@ void ScriptJob::request_event_barrier() {
   });
 }
 
-void ScriptJob::supply_event_barrier(game::Transaction& transaction) const {
-  if (barrier_request_number_ == 0) return;
-  if (const proto::EventBarrier* barrier =
-          context_.event_barriers.find_answer(barrier_request_number_))
-    transaction.set_barrier_indexes(
-        {barrier->indexes().data(), static_cast<std::size_t>(barrier->indexes_size())});
-}
-
 std::uint64_t ScriptJob::get_random_seed() {
   if (!random_seed_) random_seed_ = context_.environment.draw_random_number();
   return *random_seed_;
@@ -178,7 +173,7 @@ void ScriptJob::start_run(game::Transaction& transaction) {
   queries_.start_run();
   are_inputs_renewed_ = held_inputs_.start_run(context_.environment.get_time());
   transaction.skip_ids(held_ids_.choose_counter());
-  supply_event_barrier(transaction);
+  supply_barrier_indexes(context_.event_barriers, barrier_request_number_, transaction);
 }
 
 bool ScriptJob::await_reservations(const WriteSet& writes) {
@@ -194,6 +189,7 @@ bool ScriptJob::await_reservations(const WriteSet& writes) {
 void ScriptJob::start_waiting(std::vector<ObjectId> parties) {
   ReservationTable& reservations = parties_.get_reservations();
   reservations.remove_reader(reader_);
+  reservations.remove_reader(member_reader_);
   if (has_abandoned_fetch(parties)) ++conflict_count_;
   fetched_object_ = get_awaited_object();
   update_parties(std::move(parties));
@@ -214,6 +210,10 @@ void ScriptJob::start_waiting(std::vector<ObjectId> parties) {
     reader_.reservation_end_time = pin_.expiry_time;
   }
   reservations.add_reader(reader_, request_time_);
+  member_pin_.parties.assign(next_member_ids_.begin(), next_member_ids_.end());
+  next_member_ids_.clear();
+  member_reader_.reservation_end_time = request_time_ + member_reservation_duration;
+  reservations.add_reader(member_reader_, request_time_);
   request_number_ = ++context_.target_request_count;
   submit_query();
 }

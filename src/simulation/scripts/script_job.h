@@ -59,9 +59,11 @@ class ScriptJob final : public script::Host {
   void start_run(game::Transaction& transaction);
   // Every later run waits for stopped loans of these roots, if it borrows them.
   void request_stopped_loans(std::set<ObjectId> root_ids);
-  // The next run waits for the barrier indexes that supply_event_barrier then gives it.
+  // The next run waits for the barrier indexes that start_run then gives it.
   void request_event_barrier();
-  void supply_event_barrier(game::Transaction& transaction) const;
+  // Until its next run, younger writers of these characters wait, so that assignments of their
+  // memberships keep their order. Call it before start_waiting.
+  void reserve_members(const std::set<ObjectId>& characters) { next_member_ids_ = characters; }
   using Condition = std::function<bool()>;
   // The next run waits until `condition` holds.
   void request_condition(Condition condition) { request_ = std::move(condition); }
@@ -148,6 +150,9 @@ class ScriptJob final : public script::Host {
   int conflict_count_ = 0;     // The answers and fetches that other transactions have outdated.
   ObjectId fetched_object_{};  // By the previous run.
   ReservationTable::Reader reader_{number_, &pin_};
+  std::set<ObjectId> next_member_ids_;
+  PartyPin member_pin_;
+  ReservationTable::Reader member_reader_{.job_number = number_, .pin = &member_pin_};
   bool has_awaited_player_writes_ = false;  // Since its last reservation.
   // The indexes of which a query has awaited on_create handlers while the job had a reservation.
   std::set<std::string> awaited_schemas_;

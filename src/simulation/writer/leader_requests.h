@@ -2,6 +2,7 @@
 // requests up to some number at once.
 #pragma once
 
+#include "game/transaction/transaction.h"
 #include "simulation/writer/outbox.h"
 
 namespace nimbara::simulation {
@@ -11,7 +12,8 @@ template <typename Message, Message* (proto::ToReplica::*get_request)()>
 class LeaderRequests {
  public:
   // Returns the number of a request that has not been sent yet.
-  [[nodiscard]] std::uint64_t add_request() { return requested_number_ = sent_number_ + 1; }
+  [[nodiscard]] std::uint64_t get_next_number() const { return sent_number_ + 1; }
+  [[nodiscard]] std::uint64_t add_request() { return requested_number_ = get_next_number(); }
   [[nodiscard]] const Message* find_answer(std::uint64_t request_number) const {
     return request_number > answer_.request_number() ? nullptr : &answer_;
   }
@@ -43,5 +45,14 @@ using WorldFieldVersions = LeaderRequests<proto::WorldFieldVersion,
 // See log/districts/event_barrier_service.h.
 using EventBarriers =
     LeaderRequests<proto::EventBarrier, &proto::ToReplica::mutable_event_barrier_request>;
+
+// Does nothing unless the request with this number, which may be 0, has its answer.
+inline void supply_barrier_indexes(const EventBarriers& barriers, std::uint64_t request_number,
+                                   game::Transaction& transaction) {
+  const proto::EventBarrier* barrier = barriers.find_answer(request_number);
+  if (request_number == 0 || barrier == nullptr) return;
+  transaction.set_barrier_indexes(
+      {barrier->indexes().data(), static_cast<std::size_t>(barrier->indexes_size())});
+}
 
 }  // namespace nimbara::simulation
