@@ -4,11 +4,12 @@ import fs from "node:fs";
 import { isDeepStrictEqual } from "node:util";
 import { LENT_FIELDS } from "./loans.js";
 import { flattenObject } from "./object_state.js";
-import { decodeMessage } from "./schema.js";
+import { createReader, decodeMessage } from "./schema.js";
 
 const ENVELOPE_HEADER_SIZE = 20;
 const CHECKSUM_SIZE = 4;
 const SHARD_SHIFT = 54n;
+const MEMBERSHIP_VERSION_FIELD_NUMBER = 650;
 // A restore closes the sessions, and a move to another shard raises the epoch.
 const KEPT_FIELDS = Object.keys(flattenObject({})).filter((field) => !["session", "partition", "epoch"].includes(field));
 const ERASABLE_FIELDS = ["unique_key", "public_state", "controller_state", "server_state", "results"];
@@ -25,14 +26,28 @@ function selectFields(objects, fields) {
   return new Map(objects.map((object) => [object.id, fields.map((field) => object[field])]));
 }
 
-function summarizeMessage({ sender, target, isReturned, amount, heldItems, script, loan }) {
+function summarizeMessage({ sender, target, isReturned, amount, heldItems, script, loan }, convertRoot = (root) => root) {
   if (!loan) return { target, amount, script, items: selectFields(heldItems, LENT_FIELDS) };
-  return { lender: isReturned ? target : sender, roots: selectFields(loan.roots, LENT_FIELDS), items: selectFields(loan.items, ["holder", ...LENT_FIELDS]) };
+  return { lender: isReturned ? target : sender, roots: selectFields(loan.roots.map(convertRoot), LENT_FIELDS), items: selectFields(loan.items, ["holder", ...LENT_FIELDS]) };
+}
+
+// A restore removes ControllerState.membership_version, and keeps every other byte.
+function removeMembershipVersion(object) {
+  if (!object?.controller_state) return object;
+  const bytes = Buffer.from(object.controller_state, "base64");
+  const keptFields = [];
+  for (const reader = createReader(bytes); reader.pos < reader.len; ) {
+    const startOffset = reader.pos;
+    const tag = reader.uint32();
+    reader.skipType(tag & 7);
+    if (tag >>> 3 !== MEMBERSHIP_VERSION_FIELD_NUMBER) keptFields.push(bytes.subarray(startOffset, reader.pos));
+  }
+  return { ...object, controller_state: Buffer.concat(keptFields).toString("base64") };
 }
 
 function checkObjects(former, restored, erasedIds, report) {
   for (const id of new Set([...former.objects.keys(), ...restored.objects.keys()])) {
-    const [expected, actual] = [former.objects.get(id), restored.objects.get(id)];
+    const [expected, actual] = [removeMembershipVersion(former.objects.get(id)), restored.objects.get(id)];
     if (!expected || !actual) {
       report("restored_object", `object ${id} is only in the ${expected ? "former" : "restored"} city`);
       continue;
@@ -46,7 +61,7 @@ function checkObjects(former, restored, erasedIds, report) {
 function checkMessages(former, restored, report) {
   for (const id of new Set([...former.messages.keys(), ...restored.messages.keys()])) {
     const [expected, actual] = [former.messages.get(id), restored.messages.get(id)];
-    if (!expected || !actual || !isDeepStrictEqual(summarizeMessage(actual), summarizeMessage(expected)))
+    if (!expected || !actual || !isDeepStrictEqual(summarizeMessage(actual), summarizeMessage(expected, removeMembershipVersion)))
       report("restored_message", `message ${id} is ${JSON.stringify(actual)}; expected ${JSON.stringify(expected)}`);
   }
 }
