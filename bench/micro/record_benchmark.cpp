@@ -93,7 +93,7 @@ class RecordBenchmark {
   }
 
   void measure_queries() {
-    shard::ShardReader reader(authority_);
+    shard::ShardReader reader(authority_, /*is_unsent=*/[](ObjectId) { return false; });
     proto::IndexQuery query;
     *query.mutable_schema() = make_index_schema(content_.types(0), content_.types(0).indexes(0));
     query.set_start_key(std::string(current_key_prefix));

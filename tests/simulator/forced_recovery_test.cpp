@@ -169,12 +169,20 @@ class RecoveryRun {
     return logs;
   }
 
+  // Returns whether a surviving transaction has deleted the borrowed object `id`.
+  bool is_deleted_in_loan(std::uint64_t id, const std::vector<AuthoritySnapshot>& snapshots) {
+    return std::ranges::any_of(read_transfer_logs(snapshots), [&](const TransferLog& log) {
+      return log.deleted_ids.contains(id);
+    });
+  }
+
   void check_repair(const std::vector<AuthoritySnapshot>& snapshots) {
     const RepairedCut cut = repair_cut(snapshots, [&] { return read_transfer_logs(snapshots); });
     result_.repairs = cut.losses;
     const CityInventory inventory(cut.states);
     for (const auto& [id, count] : CityInventory(to_states(snapshots)).copy_counts) {
-      if (!inventory.copy_counts.contains(id)) add_violation("the repair lost object {}", id);
+      if (!inventory.copy_counts.contains(id) && !is_deleted_in_loan(id, snapshots))
+        add_violation("the repair lost object {}", id);
     }
     check_objects(cut.states);
     if (!result_.violations.empty()) return;
@@ -254,8 +262,13 @@ class RecoveryRun {
 
   std::string describe_pending_work() {
     for (const proto::ShardState& state : to_states(take_snapshots())) {
-      if (!state.messages().empty())
-        return "a message is pending: " + state.messages(0).ShortDebugString();
+      if (!state.messages().empty()) {
+        const proto::Message& message = state.messages(0);
+        const auto target =
+            std::ranges::find(state.objects(), message.target(), &proto::Object::id);
+        return fmt::format("a message is pending: {}; its target is {}", message.ShortDebugString(),
+                           target == state.objects().end() ? "absent" : target->ShortDebugString());
+      }
       if (!state.forwarded_messages().empty() || !state.sealed_groups().empty())
         return "an outbox is not empty";
       if (!state.open_key_claims().empty()) return "a key claim is open";

@@ -47,7 +47,8 @@ class DuplicateRemover {
     select_roots();
     select_messages();
     select_loans(arrivals);
-    for (const auto& [id, lending] : arrivals.lost_lendings) merge_loan(lending);
+    for (const auto& [id, lending] : arrivals.lost_lendings)
+      merge_loan(lending, arrivals.deleted_ids);
     select_items();
     for (const Container& container : containers_) write_container(container);
     return std::move(losses_);
@@ -192,7 +193,7 @@ class DuplicateRemover {
 
   // The first member that has a copy stands for those that lost records have created. It may be
   // locked for an earlier loan, which then has its present state.
-  void merge_loan(const proto::Message& lending) {
+  void merge_loan(const proto::Message& lending, const HashSet<std::uint64_t>& deleted_ids) {
     const auto loan = latest_loans_.find(lending.id());
     const ObjectList& members = lending.loan().lent_roots();
     const auto lender = std::ranges::find_if(members, [&](const proto::Object& member) {
@@ -207,8 +208,8 @@ class DuplicateRemover {
                                     lending.id(), amount - add_money(id, amount), amount));
     }
     Container& output = *find_present_state(lender->id()).container;
-    merge_loan_items(lending.items(), std::exchange(loan->second->objects, {}), lender->id(),
-                     output.message ? output.message->loan().roots() : output.objects,
+    merge_loan_items(lending.items(), std::exchange(loan->second->objects, {}), deleted_ids,
+                     lender->id(), output.message ? output.message->loan().roots() : output.objects,
                      output.objects);
     loan->second->is_merged = true;
     index_contents(*loan->second);

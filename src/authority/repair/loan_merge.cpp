@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "core/containers.h"
-
 namespace nimbara {
 namespace {
 
@@ -38,15 +36,18 @@ std::int64_t add_within_range(std::int64_t count, std::int64_t& amount) {
 }
 
 void merge_loan_items(const ObjectList& lent_items, const ObjectList& returned_items,
-                      std::uint64_t lender, const ObjectList& roots, ObjectList& objects) {
+                      const HashSet<std::uint64_t>& deleted_ids, std::uint64_t lender,
+                      const ObjectList& roots, ObjectList& objects) {
   HashMap<std::uint64_t, proto::Object*> copies;
   for (proto::Object& object : objects) copies[object.id()] = &object;
-  HashMap<std::uint64_t, const proto::Object*> removed_items;
-  for (const proto::Object& item : lent_items) removed_items[item.id()] = &item;
+  HashMap<std::uint64_t, const proto::Object*> lent_copies;
+  HashSet<std::uint64_t> removed_ids;
+  for (const proto::Object& item : lent_items) {
+    lent_copies[item.id()] = &item;
+    if (deleted_ids.contains(item.id())) removed_ids.insert(item.id());
+  }
   for (const proto::Object& returned : returned_items) {
-    const auto entry = removed_items.find(returned.id());
-    const proto::Object* lent = entry == removed_items.end() ? nullptr : entry->second;
-    removed_items.erase(returned.id());
+    const proto::Object* lent = lent_copies[returned.id()];
     const bool has_moved = lent == nullptr || lent->holder() != returned.holder();
     const bool has_changed =
         lent != nullptr && lent->data().SerializeAsString() != returned.data().SerializeAsString();
@@ -59,12 +60,12 @@ void merge_loan_items(const ObjectList& lent_items, const ObjectList& returned_i
     // Its holder in the loan may be among its contents here.
     if (has_moved) copy->set_holder(lender);
     if (lent == nullptr) *copy->mutable_data() = returned.data();
-    if (has_changed && !apply_item_change(*lent, returned, *copy)) removed_items[lent->id()] = lent;
+    if (has_changed && !apply_item_change(*lent, returned, *copy)) removed_ids.insert(lent->id());
   }
   // It moves only pointers, so the addresses of the other objects stay valid.
   const auto end = std::stable_partition(
       objects.pointer_begin(), objects.pointer_end(),
-      [&](const proto::Object* object) { return !removed_items.contains(object->id()); });
+      [&](const proto::Object* object) { return !removed_ids.contains(object->id()); });
   objects.erase(objects.begin() + (end - objects.pointer_begin()), objects.end());
   HashSet<std::uint64_t> holders{0};
   for (const proto::Object& root : roots) holders.insert(root.id());

@@ -2,6 +2,7 @@
 // Only the loan's own changes apply, since the lent state has those of lost records too.
 #pragma once
 
+#include "core/containers.h"
 #include "protocol/object.pb.h"
 
 namespace nimbara {
@@ -17,7 +18,10 @@ using ObjectList = google::protobuf::RepeatedPtrField<proto::Object>;
 
 // Applies the difference of `lent_items` and `returned_items` to `objects`. An item moves to
 // `lender` if the loan has changed its holder, or if its holder is neither an item nor in `roots`.
+// An item that has left the loan stays unless it is in `deleted_ids`, since a later copy replaces
+// it.
 void merge_loan_items(const ObjectList& lent_items, const ObjectList& returned_items,
-                      std::uint64_t lender, const ObjectList& roots, ObjectList& objects);
+                      const HashSet<std::uint64_t>& deleted_ids, std::uint64_t lender,
+                      const ObjectList& roots, ObjectList& objects);
 
 }  // namespace nimbara

@@ -13,6 +13,12 @@ void TransferLog::add_record(const ShardMetadata& metadata, const proto::Record&
     sent[key.destination].messages.try_emplace(key.sequence, *transfers.forwarded_messages.at(key));
     sent[key.destination].message_indexes.try_emplace(key.sequence, metadata.index);
   }
+  for (const proto::Transaction& transaction : record.session_record().batch().transactions()) {
+    if (transaction.loans().empty()) continue;
+    for (const proto::Operation& operation : transaction.operations()) {
+      if (operation.has_delete_object()) deleted_ids.insert(operation.delete_object().object());
+    }
+  }
   const proto::Import& import = record.import_entries();
   const ShardId source{import.source_shard()};
   for (const proto::SealedGroup& group : import.groups()) {

@@ -24,8 +24,9 @@ struct TransferLog {
                   const ApplyResult& result);
   void add_outbox(const TransferState& transfers);
 
-  std::map<ShardId, Route> sent;      // By destination.
-  std::map<ShardId, Route> received;  // By source. An import may have skipped some of them.
+  std::map<ShardId, Route> sent;       // By destination.
+  std::map<ShardId, Route> received;   // By source. An import may have skipped some of them.
+  HashSet<std::uint64_t> deleted_ids;  // By transactions with a loan.
 };
 
 }  // namespace nimbara

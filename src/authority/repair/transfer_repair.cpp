@@ -174,6 +174,7 @@ bool TransferRepair::may_have_consumed(ShardId source, const proto::ForwardedMes
 
 void TransferRepair::collect_lost_lendings(Arrivals& arrivals) const {
   for (std::uint32_t shard = 0; shard < shards_.size(); ++shard) {
+    arrivals.deleted_ids.insert(logs_[shard].deleted_ids.begin(), logs_[shard].deleted_ids.end());
     const LostSendings& lost = lost_sendings_[shard];
     for (const auto& [id, message] : lost.messages) {
       if (message->has_loan() && !message->is_returned() &&

@@ -17,6 +17,7 @@ struct Arrivals {
   std::vector<proto::ForwardedMessage> messages;
   // By id: the loans, as they were lent, that the latest copy of their lender precedes.
   std::map<std::uint64_t, proto::Message> lost_lendings;
+  HashSet<std::uint64_t> deleted_ids;  // Those of every TransferLog.
 };
 
 // Call the methods in their order. Each describes its changes in `repairs`.

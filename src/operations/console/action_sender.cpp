@@ -132,9 +132,12 @@ class ActionSender::Implementation final : public Process, private ClientObserve
     for (Operation& operation : log_.list_pending()) {
       if (operation.actor == ObjectId{} || (!operation.is_accepted && !sent_operations_.empty()))
         continue;
-      if (operation.actor != client_->get_character() || next_sequence == 1) {
+      const bool is_lost = operation.action_sequence >= next_sequence;
+      // A return was planned from records that may be lost too.
+      if (operation.actor != client_->get_character() || next_sequence == 1 ||
+          (is_lost && operation.action.staff().has_restore())) {
         log_.finish_operation(operation.id, unknown_result);
-      } else if (operation.action_sequence >= next_sequence) {
+      } else if (is_lost) {
         lost_operations_.push_back(std::move(operation));
       }
     }
