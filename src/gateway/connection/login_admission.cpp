@@ -92,8 +92,7 @@ void LoginAdmission::send_request_if_due(GatewayContext& context, const PlayerCh
     request.mutable_listing();
   } else if (state_ != State::lookup) {
     proto::AccountRequest::Admission& admission = *request.mutable_admission();
-    admission.set_character(
-        to_number(character_ != ObjectId{} ? character_ : requested_character_));
+    admission.set_character(to_number(get_request_character()));
     admission.set_priority(priority_);
     admission.set_arrival(queue_entry_.arrival());
     if (spent_ticket_) admission.set_spent_ticket(*spent_ticket_);
@@ -107,12 +106,12 @@ void LoginAdmission::send_request_if_due(GatewayContext& context, const PlayerCh
 
 void LoginAdmission::send_cancellation(GatewayContext& context,
                                        const PlayerChannel& channel) const {
-  if (state_ == State::lookup || character_ == ObjectId{} ||
+  if (state_ == State::lookup || !context.definition.is_installed() ||
       (state_ == State::admitted && !ticket_))
     return;
   proto::AccountRequest request;
   request.set_account(account_);
-  request.mutable_admission()->set_character(to_number(character_));
+  request.mutable_admission()->set_character(to_number(get_request_character()));
   request.mutable_admission()->set_is_cancelled(true);
   send_account_request(context, channel, std::move(request));
 }

@@ -60,6 +60,10 @@ class LoginAdmission {
 
   void choose_character(const proto::UserRow& row, PlayerChannel& channel);
   void switch_character(ObjectId character);
+  // As in AccountRequest.Admission.character.
+  [[nodiscard]] ObjectId get_request_character() const {
+    return character_ != ObjectId{} ? character_ : requested_character_;
+  }
   [[nodiscard]] std::string get_proof_subject() const;
   [[nodiscard]] bool has_authentic_proof(const GatewayContext& context) const;
 

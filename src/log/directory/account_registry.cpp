@@ -21,6 +21,11 @@ bool is_service_login(const proto::AccountRequest& request) {
   return request.type_case() == proto::AccountRequest::TYPE_NOT_SET;
 }
 
+ObjectId select_character(const proto::AccountRequest& request, const proto::UserRow& row) {
+  const ObjectId id{request.admission().character()};
+  return id != ObjectId{} ? id : find_default_character(row);
+}
+
 // Only an erasure releases the key of an object that stays.
 bool releases_key(const proto::Record& record) {
   for (const proto::Transaction& transaction : record.session_record().batch().transactions()) {
@@ -87,7 +92,7 @@ bool AccountRegistry::answer_request(ConnectionId connection, const proto::Accou
                                      bool is_city_full, Instant now) {
   const AccountState state = read_account(authority_.get_state(), request.account());
   if (request.admission().is_cancelled()) {
-    slots_.cancel_login({connection, request.request()}, ObjectId{request.admission().character()},
+    slots_.cancel_login({connection, request.request()}, select_character(request, state.row),
                         state.characters, now);
     return true;
   }
@@ -198,9 +203,7 @@ bool AccountRegistry::admit_login(ConnectionId connection, const proto::AccountR
     if (!users_.is_changing(request.account())) propose_row(request.account(), decided);
     return false;
   }
-  const ObjectId id = request.admission().character() == 0
-                          ? find_default_character(row)
-                          : ObjectId{request.admission().character()};
+  const ObjectId id = select_character(request, row);
   const Character* character = find_row_character(row, id);
   if (!request.has_admission() || character == nullptr || !is_playable(*character)) return true;
   // The limit on online characters counts slots.

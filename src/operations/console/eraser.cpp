@@ -117,6 +117,7 @@ void Eraser::start_marked_erasures() {
   const std::set<ObjectId> listed_characters = history_.get_erasure_progress().erased_characters;
   const std::set<ObjectId> previous_characters = std::exchange(unlisted_characters_, {});
   history::ErasureList list;
+  std::map<std::string, std::set<ObjectId>> characters_by_account;
   history_.read_state([&](const history::CityState& state) {
     if (state.get_shards().empty()) return;
     const AuthorityState& directory = state.get_shards().front().authority.get_state();
@@ -128,15 +129,35 @@ void Eraser::start_marked_erasures() {
         unlisted_characters_.insert(id);
         const std::optional<std::string> account = find_account_name(directory, id);
         if (!account || !previous_characters.contains(id)) continue;
+        characters_by_account[*account].insert(id);
         list[history::make_erased_character(id, *account)] =
             history::to_time_us(WallTime::clock::now());
       }
     }
   });
   try {
-    if (!list.empty()) history_.start_erasures(list);
+    if (list.empty()) return;
+    confirm_requests(characters_by_account);
+    history_.start_erasures(list);
   } catch (const std::exception& error) {
     spdlog::error("an erasure is not listed yet, and will be retried: {}", error.what());
+  }
+}
+
+// A request names the user's first character.
+void Eraser::confirm_requests(
+    const std::map<std::string, std::set<ObjectId>>& characters_by_account) {
+  std::vector<Operation> requests =
+      operations_.list_operations(INT64_MAX, max_pass_character_count, erasure_request_command);
+  for (const auto& entry : characters_by_account) {
+    const std::set<ObjectId>& characters = entry.second;
+    const auto request = std::ranges::find_if(requests, [&](const Operation& operation) {
+      return operation.result == unknown_result &&
+             std::ranges::any_of(characters, [&](ObjectId id) {
+               return operation.arguments == describe_erased_characters({id});
+             });
+    });
+    if (request != requests.end()) confirm_erasure_request(operations_, characters, *request);
   }
 }
 
@@ -253,6 +274,14 @@ bool Eraser::sleep_for(Duration duration, const std::stop_token& stop) {
   std::unique_lock lock(mutex);
   std::condition_variable_any().wait_for(lock, stop, duration, [] { return false; });
   return !stop.stop_requested();
+}
+
+void confirm_erasure_request(OperationLog& operations, const std::set<ObjectId>& characters,
+                             Operation& request) {
+  request.command = "erase";
+  request.arguments = describe_erased_characters(characters);
+  request.result = success_result;
+  operations.update_operation(request);
 }
 
 std::string describe_erased_characters(const std::set<ObjectId>& characters) {

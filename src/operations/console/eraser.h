@@ -25,6 +25,7 @@ class Eraser {
   void run_passes(const std::stop_token& stop);
   // Lists the characters that shard 0 has marked, if their request has failed to do that.
   void start_marked_erasures();
+  void confirm_requests(const std::map<std::string, std::set<ObjectId>>& characters_by_account);
   // Scans the city at the start and after each edit, which may have made further fields personal.
   void review_completed_erasures();
   // Returns the number of roots that had personal data.
@@ -49,6 +50,12 @@ class Eraser {
   std::jthread thread_{std::bind_front(&Eraser::run_passes, this)};
 };
 
+// The command of an erasure's entry in the staff log, until shard 0 has marked the user.
+inline constexpr auto erasure_request_command = "erase_request";
+
+// Turns that entry into the one of an accepted erasure.
+void confirm_erasure_request(OperationLog& operations, const std::set<ObjectId>& characters,
+                             Operation& request);
 // Returns the JSON arguments of an erasure in the staff log.
 [[nodiscard]] std::string describe_erased_characters(const std::set<ObjectId>& characters);
 

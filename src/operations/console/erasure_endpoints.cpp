@@ -18,11 +18,13 @@ bool wait_for_registrations(const Backend& backend, Instant deadline) {
   }
 }
 
-Operation save_operation(Backend& backend, const ApiRequest& request,
-                         const std::set<ObjectId>& characters, const std::string& result) {
+// It precedes the mark, so that the staff log has the member after a crash too.
+Operation save_request(Backend& backend, const ApiRequest& request,
+                       const std::set<ObjectId>& characters) {
   Operation operation = request.make_operation();
+  operation.command = erasure_request_command;
   operation.arguments = describe_erased_characters(characters);
-  operation.result = result;
+  operation.result = unknown_result;
   return backend.operations.wait_for_result(backend.operations.insert_operation(operation),
                                             Instant());
 }
@@ -35,15 +37,19 @@ HttpResponse erase_account(Backend& backend, const ApiRequest& request) {
   if (!wait_for_registrations(backend, request.deadline))
     throw ApiError(ErrorStatus::unavailable, "the console has not caught up with shard 0");
   std::set<ObjectId> characters{backend.city.resolve_account(account)};
+  Operation operation = save_request(backend, request, characters);
   const std::optional<proto::AccountReply> reply =
       backend.administrator.mark_erasure(account, request.arguments["ends_ban"], request.deadline);
-  if (!reply)
-    return make_operation_response(save_operation(backend, request, characters, unknown_result));
-  if (!reply->refusal().empty()) throw std::invalid_argument(reply->refusal());
+  if (!reply) return make_operation_response(operation);
+  if (!reply->refusal().empty()) {
+    operation.result = get_result_name(proto::RESULT_REFUSED);
+    backend.operations.update_operation(operation);
+    throw std::invalid_argument(reply->refusal());
+  }
   // Without a character, an earlier erasure has released the last key meanwhile.
   if (reply->character() != 0) characters = {ObjectId{reply->character()}};
   for (const std::uint64_t id : reply->other_characters()) characters.insert(ObjectId{id});
-  Operation operation = save_operation(backend, request, characters, success_result);
+  confirm_erasure_request(backend.operations, characters, operation);
   history::ErasureList list;
   for (const ObjectId id : characters)
     list[history::make_erased_character(id, account)] = operation.time_us;

@@ -91,6 +91,12 @@ bool vacuum_database(history::Database& database) {
 
 }  // namespace
 
+void OperationLog::update_operation(const Operation& operation) {
+  const std::lock_guard lock(mutex_);
+  database_.prepare("UPDATE operations SET command = ?, arguments = ?, result = ? WHERE id = ?")
+      .run(operation.command, operation.arguments, operation.result, operation.id);
+}
+
 std::set<ObjectId> OperationLog::list_unreported_erasures() {
   const std::lock_guard lock(mutex_);
   history::Statement rows = database_.prepare(

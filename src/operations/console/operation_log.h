@@ -102,6 +102,8 @@ class OperationLog {
   [[nodiscard]] bool has_outcome(const std::string& command, const std::string& detail);
   // Replaces the arguments of the operations that concern `characters`, also in the files' bytes.
   void erase_personal_data(const std::set<ObjectId>& characters, const history::ErasureList& list);
+  // Saves the command, the arguments and the result of an inserted operation without an action.
+  void update_operation(const Operation& operation);
   // Returns the characters that have an entry `erase`, but no entry `erased`.
   [[nodiscard]] std::set<ObjectId> list_unreported_erasures();
 
