@@ -10,11 +10,19 @@ constexpr RoundNumber retained_round_count = 256;
 
 void FormerLinkTable::record_change(const Object& before, const Object& after, RoundNumber round) {
   for (const std::uint64_t link : before.data->links()) {
-    if (std::ranges::count(after.data->links(), link) > 0) continue;
-    expiry_queue_.push_back(links_.emplace(after.id, FormerLink{ObjectId{link}, round}));
-    expiry_queue_.push_back(links_.emplace(ObjectId{link}, FormerLink{after.id, round}));
-    latest_round_ = round;
+    if (std::ranges::count(after.data->links(), link) == 0)
+      add_link(after.id, ObjectId{link}, round);
   }
+}
+
+void FormerLinkTable::record_removal(const Object& object, RoundNumber round) {
+  for (const std::uint64_t link : object.data->links()) add_link(object.id, ObjectId{link}, round);
+}
+
+void FormerLinkTable::add_link(ObjectId first, ObjectId second, RoundNumber round) {
+  expiry_queue_.push_back(links_.emplace(first, FormerLink{second, round}));
+  expiry_queue_.push_back(links_.emplace(second, FormerLink{first, round}));
+  latest_round_ = round;
 }
 
 void FormerLinkTable::erase_expired_links(RoundNumber round) {

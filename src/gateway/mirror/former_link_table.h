@@ -19,6 +19,8 @@ class FormerLinkTable {
 
   // Adds the links of `before` that `after` lacks, in both directions.
   void record_change(const Object& before, const Object& after, RoundNumber round);
+  // Adds all links of an object that leaves the mirror. It or a partner may return without them.
+  void record_removal(const Object& object, RoundNumber round);
   void erase_expired_links(RoundNumber round);
 
   [[nodiscard]] bool has_link_after(RoundNumber round) const { return latest_round_ > round; }
@@ -32,6 +34,8 @@ class FormerLinkTable {
 
  private:
   using LinkMap = std::multimap<ObjectId, FormerLink>;
+
+  void add_link(ObjectId first, ObjectId second, RoundNumber round);
 
   LinkMap links_;
   std::deque<LinkMap::iterator> expiry_queue_;

@@ -72,6 +72,7 @@ void MirroredWorld::handle_removal(ObjectIndex index) {
   doors_.remove_object(get_store().get_elements()[index]);
   field_filter_.remove_object(get_store().get_elements()[index]);
   groups_.invalidate_object(index);
+  former_links_.record_removal(get_store().get_elements()[index], tiles_.get_round_number() + 1);
   tiles_.remove_object(index);
   objects_[index] = {};
 }

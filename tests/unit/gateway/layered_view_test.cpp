@@ -164,6 +164,23 @@ TEST_P(UncouplingTest, NearObjectComesWithItsFormerGroup) {
   expect_whole_groups(log_in("ada"), {add_prop(), add_prop(), add_prop()});
 }
 
+// The gateway has neither object when they uncouple.
+TEST_P(UncouplingTest, ReturningMemberComesWithTheRemovalOfItsFormerPartner) {
+  const ObjectId vehicle = get_log().add_object(proto::KIND_PLAYER_VEHICLE, make_pose(200, 0));
+  const ObjectId trailer = get_log().add_object(proto::KIND_PLAYER_VEHICLE, make_pose(200, 0));
+  get_log().link_objects(vehicle, trailer);
+  const Client& client = log_in("ada").get_client();
+  cluster_.run_for(1s + GetParam() * fake_slot_duration);
+  for (const ObjectId id : {vehicle, trailer}) set_pose(id, make_pose(3'000, 0));
+  cluster_.run_for(fake_slot_duration);
+  for (const ObjectId id : {vehicle, trailer}) clear_links(id);
+  set_pose(trailer, make_pose(5, 0));
+  cluster_.run_for(fake_slot_duration + 2ms);
+  ASSERT_NE(client.find_object(trailer), nullptr);
+  EXPECT_THAT(client.find_object(trailer)->details->links, testing::IsEmpty());
+  EXPECT_EQ(client.find_object(vehicle), nullptr);
+}
+
 TEST_P(UncouplingTest, OwnCharacterComesWithItsFormerGroup) {
   Player& viewer = log_in("ada");
   expect_whole_groups(viewer, {viewer.get_client().get_character(), add_prop(), add_prop()});
