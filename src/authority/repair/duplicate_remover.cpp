@@ -19,6 +19,7 @@ struct Container {
   ObjectList objects;
   std::optional<proto::Message> message;  // Without its items.
   bool is_discarded = false;              // Only a message.
+  bool is_arrival = false;                // A message that only a log has.
   bool is_merged = false;                 // A discarded loan whose lender has its outcome.
   std::map<std::uint64_t, std::vector<const proto::Object*>> contents;  // By holder.
 };
@@ -42,8 +43,10 @@ class DuplicateRemover {
   std::vector<std::string> remove_duplicates(const Arrivals& arrivals) && {
     collect_containers();
     for (const proto::SealedGroup& group : arrivals.groups) add_arriving_group(group);
-    for (const proto::ForwardedMessage& forwarded : arrivals.messages)
+    for (const proto::ForwardedMessage& forwarded : arrivals.messages) {
       add_message(forwarded.destination_shard(), forwarded.message());
+      containers_.back().is_arrival = true;
+    }
     select_roots();
     select_messages();
     select_loans(arrivals);
@@ -208,9 +211,11 @@ class DuplicateRemover {
                                     lending.id(), amount - add_money(id, amount), amount));
     }
     Container& output = *find_present_state(lender->id()).container;
-    merge_loan_items(lending.items(), std::exchange(loan->second->objects, {}), deleted_ids,
-                     lender->id(), output.message ? output.message->loan().roots() : output.objects,
-                     output.objects);
+    ObjectList unknown_items = merge_loan_items(
+        lending.items(), std::exchange(loan->second->objects, {}), deleted_ids, lender->id(),
+        output.message ? output.message->loan().roots() : output.objects, output.objects);
+    // An item of a surviving state is never dropped without a copy.
+    if (!loan->second->is_arrival) loan->second->objects = std::move(unknown_items);
     loan->second->is_merged = true;
     index_contents(*loan->second);
     index_contents(output);
@@ -280,14 +285,13 @@ class DuplicateRemover {
   }
 
   void write_container(const Container& container) {
-    if (container.is_merged) return;
     proto::ShardState& state = states_[container.shard];
     ObjectList* output = state.mutable_objects();
     if (!container.message) {
       for (const proto::Object* root : get_contents(container, 0)) write_root(container, *root);
     } else if (!container.is_discarded) {
       output = (*state.add_messages() = *container.message).mutable_items();
-    } else {
+    } else if (!container.is_merged) {
       const proto::Message& message = *container.message;
       losses_.push_back(
           fmt::format("shard {} drops the outdated {} {} from object {} to object {} (amount {})",

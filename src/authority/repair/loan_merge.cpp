@@ -35,9 +35,9 @@ std::int64_t add_within_range(std::int64_t count, std::int64_t& amount) {
   return count + added_amount;
 }
 
-void merge_loan_items(const ObjectList& lent_items, const ObjectList& returned_items,
-                      const HashSet<std::uint64_t>& deleted_ids, std::uint64_t lender,
-                      const ObjectList& roots, ObjectList& objects) {
+ObjectList merge_loan_items(const ObjectList& lent_items, const ObjectList& returned_items,
+                            const HashSet<std::uint64_t>& deleted_ids, std::uint64_t lender,
+                            const ObjectList& roots, ObjectList& objects) {
   HashMap<std::uint64_t, proto::Object*> copies;
   for (proto::Object& object : objects) copies[object.id()] = &object;
   HashMap<std::uint64_t, const proto::Object*> lent_copies;
@@ -46,12 +46,16 @@ void merge_loan_items(const ObjectList& lent_items, const ObjectList& returned_i
     lent_copies[item.id()] = &item;
     if (deleted_ids.contains(item.id())) removed_ids.insert(item.id());
   }
+  ObjectList unknown_items;
   for (const proto::Object& returned : returned_items) {
     const proto::Object* lent = lent_copies[returned.id()];
     const bool has_moved = lent == nullptr || lent->holder() != returned.holder();
     const bool has_changed =
         lent != nullptr && lent->data().SerializeAsString() != returned.data().SerializeAsString();
-    if (!has_moved && !has_changed) continue;
+    if (!has_moved && !has_changed) {
+      if (!copies.contains(returned.id())) (*unknown_items.Add() = returned).clear_holder();
+      continue;
+    }
     proto::Object*& copy = copies[returned.id()];
     if (copy == nullptr) {
       *(copy = objects.Add()) = returned;
@@ -73,6 +77,7 @@ void merge_loan_items(const ObjectList& lent_items, const ObjectList& returned_i
   for (proto::Object& object : objects) {
     if (!holders.contains(object.holder())) object.set_holder(lender);
   }
+  return unknown_items;
 }
 
 }  // namespace nimbara

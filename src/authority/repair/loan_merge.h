@@ -20,8 +20,11 @@ using ObjectList = google::protobuf::RepeatedPtrField<proto::Object>;
 // `lender` if the loan has changed its holder, or if its holder is neither an item nor in `roots`.
 // An item that has left the loan stays unless it is in `deleted_ids`, since a later copy replaces
 // it.
-void merge_loan_items(const ObjectList& lent_items, const ObjectList& returned_items,
-                      const HashSet<std::uint64_t>& deleted_ids, std::uint64_t lender,
-                      const ObjectList& roots, ObjectList& objects);
+// Returns the unchanged items that `objects` lacks, with holder 0.
+[[nodiscard]] ObjectList merge_loan_items(const ObjectList& lent_items,
+                                          const ObjectList& returned_items,
+                                          const HashSet<std::uint64_t>& deleted_ids,
+                                          std::uint64_t lender, const ObjectList& roots,
+                                          ObjectList& objects);
 
 }  // namespace nimbara
