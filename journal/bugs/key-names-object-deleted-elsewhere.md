@@ -11,6 +11,11 @@
   version waited there. A link that fails before the import looks like one that fails after it. So a copy in the outbox
   counts while it was never sent, and an edit's keyed placements are sent only after the destination's next answer. That
   delays the outbox by up to 100 ms per edit.
+- **Further regressions,** by a model tester of the fix. With a district down, 4,400 distinct keys filled the node's limit, and
+  reads 1 s apart rarely met a moving owner. A lookup is now interrupted as soon as a shard is known to be silent, a node
+  parks up to 16,384 keys, and a young lookup reads again at once. That still took 5.5 s, so a copy in an outbox
+  also counts if its destination was read before the import. Tests: `stalled_keys_block_other_lookups` and
+  `stopped_district_delays_lookup_of_moving_owner`.
 - **Rejected.** Always waiting for every shard, which would stop all lookups with any district.
 - **Tests.** In `fixed/key_claims/`: `key_names_object_deleted_elsewhere`, `key_lookup_misses_deletion_after_travel` and
   `lookup_waits_only_for_its_owner`.

@@ -3,7 +3,9 @@
 - **Found by** an independent model tester of the client record.
 - **Symptom.** A player who was teleported to a moving bus and coupled to it rode 5 m behind it.
 - **Cause.** The teleport used the bus's replayed pose, and the coupling the present one.
-- **Fix.** An object as the destination of `teleport` or `create_object` gives its present pose, which the script does
-  not see.
+- **Fix.** `couple` first moves an object that the handler has placed by as much as the other has moved since its replayed
+  pose.
+- **Tried and undone.** The present pose as the destination. A model tester of that fix showed that the script then read
+  other positions than the saved ones (`fixed/handlers/rerun_misses_object_created_at_moving_one`).
 - **Tests.** `fixed/handlers/rerun_couples_at_former_position`.
 - **Cost.** None.

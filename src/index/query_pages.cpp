@@ -150,6 +150,16 @@ std::set<ObjectId> collect_uninitialized_transits(std::span<const proto::ShardPa
   return ids;
 }
 
+bool has_pending_transit(std::span<const proto::ShardPage> pages) {
+  for (std::uint32_t source = 0; source < pages.size(); ++source) {
+    for (const proto::ShardPage::TransitEntry& transit : pages[source].transit_entries()) {
+      if (is_in_transit(transit, source, pages) && pages[transit.destination_shard()].is_ready())
+        return true;
+    }
+  }
+  return false;
+}
+
 std::map<std::uint32_t, std::vector<ObjectId>> collect_arriving_objects(
     const proto::IndexQuery& query, std::span<const proto::ShardPage> pages) {
   std::map<std::uint32_t, std::vector<ObjectId>> ids;

@@ -55,6 +55,8 @@ class PageBuilder {
 // Returns whether a page of online characters has one that awaits its migration or its on_create.
 [[nodiscard]] bool has_unready_character(const proto::IndexQuery& query,
                                          const proto::IndexPage& page);
+// Returns whether a ready page lacks the import of another's transit entry.
+[[nodiscard]] bool has_pending_transit(std::span<const proto::ShardPage> pages);
 // Returns, by destination, the uninitialized objects in transit that are in the query's range.
 [[nodiscard]] std::map<std::uint32_t, std::vector<ObjectId>> collect_arriving_objects(
     const proto::IndexQuery& query, std::span<const proto::ShardPage> pages);

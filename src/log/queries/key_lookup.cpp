@@ -14,7 +14,8 @@ bool has_key(const proto::ObjectData& data, const std::string& key) {
          std::ranges::count(data.key_claims(), key, &proto::KeyClaim::key) > 0;
 }
 
-// The sent copies in an outbox prove nothing, because their destination may have deleted them.
+// The sent copies in an outbox prove nothing by themselves, because their destination may have
+// deleted them.
 bool has_current_state(const ObjectStore& store, ObjectId id, const std::string& key) {
   if (const Object* object = store.find(id);
       object != nullptr && !store.get_root(*object).is_lent())
@@ -27,6 +28,29 @@ bool has_current_state(const ObjectStore& store, ObjectId id, const std::string&
     return std::ranges::any_of(message.loan().roots(), is_owner) ||
            std::ranges::any_of(message.items(), is_owner);
   });
+}
+
+// Adds the outbox entries that have the root, and the sequences that show whether they have
+// arrived.
+void describe_transits(const TransferState& transfers, ObjectId id, proto::ShardPage& reply) {
+  for (const auto& [shard, sequences] : transfers.sequences) {
+    *reply.add_sequences() = sequences;
+    const auto group = transfers.sealed_groups.lower_bound({shard, id});
+    if (group == transfers.sealed_groups.end() || group->first.destination != shard ||
+        ObjectId{group->second->objects(0).id()} != id) {
+      continue;
+    }
+    proto::ShardPage::TransitEntry& transit = *reply.add_transit_entries();
+    transit.set_destination_shard(to_number(shard));
+    transit.set_group_sequence(group->second->sequence());
+  }
+  for (const auto& [position, forwarded] : transfers.forwarded_messages) {
+    const auto& roots = forwarded->message().loan().roots();
+    if (std::ranges::count(roots, to_number(id), &proto::Object::id) == 0) continue;
+    proto::ShardPage::TransitEntry& transit = *reply.add_transit_entries();
+    transit.set_destination_shard(to_number(position.destination));
+    transit.set_message_sequence(position.sequence);
+  }
 }
 
 std::vector<ObjectId> collect_former_owners(const Authority& authority) {
@@ -62,6 +86,7 @@ proto::ShardPage read_key_page(const Authority& authority, const proto::IndexQue
   reply.set_has_key_owner(subject != ObjectId{} &&
                           (is_unsent(subject) ||
                            has_current_state(authority.get_store(), subject, query.unique_key())));
+  if (query.key_owner() != 0) describe_transits(metadata.transfers, subject, reply);
   if (ShardId{metadata.definition->shard()} != directory_shard) {
     for (const ObjectId id : collect_former_owners(authority))
       reply.mutable_page()->add_entries()->set_key(make_online_key(id));

@@ -2,7 +2,8 @@
 //
 // Shard 0 names a key's owner, but learns of a deletion in another shard only after that is
 // confirmed. So unless shard 0 has the owner, it is verified: every shard is asked about it, and
-// the first one that has the owner, or a trace of its deletion, decides.
+// the first one that has the owner, or a trace of its deletion, decides. So does a copy in an
+// outbox that its destination has yet to import.
 #pragma once
 
 #include <functional>

@@ -27,8 +27,11 @@ constexpr Duration check_interval = 100ms;  // For links that could take no requ
 constexpr Duration request_timeout = 10s;
 // After it, a request whose rounds wait for objects in transit is unready.
 constexpr Duration transit_timeout = 1s;
-// While a shard is silent, the others are asked again, because a key's owner may arrive in one.
-constexpr Duration verification_interval = 1s;
+constexpr Duration verification_timeout = 1s;
+// While a shard is silent, the others are asked again, because a key's owner may arrive in one. The
+// interval grows with the age of the lookup, and with the number of rounds.
+constexpr int age_per_verification_interval = 10;
+constexpr Duration verification_interval_per_round = 500us;
 
 proto::IndexReply make_unready_reply() {
   proto::IndexReply reply;
@@ -186,9 +189,17 @@ void QueryService::add_page(ShardId source, proto::ShardPage page) {
   if (std::optional<proto::IndexReply> reply = find_early_reply(round.query, source, page))
     return send_reply(rounds_.extract(entry).mapped().request_key, std::move(*reply));
   round.pages.at(to_number(source)) = std::move(page);
-  round.request_times[to_number(source)] = round.query.key_owner() != 0
-                                               ? environment_.get_time() + verification_interval
-                                               : Instant::max();
+  if (const ObjectId owner{round.query.key_owner()};
+      owner != ObjectId{} && has_pending_transit(round.pages)) {
+    return send_reply(rounds_.extract(entry).mapped().request_key,
+                      make_page_reply(make_key_page(owner)));
+  }
+  const Instant now = environment_.get_time();
+  round.request_times[to_number(source)] =
+      round.query.key_owner() == 0
+          ? Instant::max()
+          : now + std::max<Duration>((now - round.start_time) / age_per_verification_interval,
+                                     verification_interval_per_round * std::ssize(rounds_));
   if (!std::ranges::all_of(round.pages, &proto::ShardPage::is_ready))
     return request_missing_pages(entry->first, round);
   finish_round(std::move(rounds_.extract(entry).mapped()));
@@ -241,14 +252,21 @@ void QueryService::finish_lookup_round(Round round) {
     return send_reply(round.request_key, make_page_reply(make_key_page(owner)));
   }
   if (is_first_lookup(round.query))
-    round.interruption_time = environment_.get_time() + verification_interval;
+    round.interruption_time = environment_.get_time() + verification_timeout;
   round.query.set_key_owner(to_number(owner));
-  const Duration remote_delay = own_page.has_key_owner() ? verification_interval : Duration{};
+  const Duration remote_delay = own_page.has_key_owner() ? verification_timeout : Duration{};
   start_round(std::move(round), remote_delay);
 }
 
 bool QueryService::interrupt_lookup(const Round& round, Instant now) {
-  if (now < round.interruption_time) return false;
+  if (round.interruption_time == Instant::max()) return false;
+  bool is_stalled = now >= round.interruption_time;
+  for (ShardId shard{}; !is_stalled && to_number(shard) < round.pages.size();
+       shard = get_successor(shard)) {
+    is_stalled = shard != get_own_shard() && !round.pages[to_number(shard)].is_ready() &&
+                 !links_.check_responsiveness(shard);
+  }
+  if (!is_stalled) return false;
   proto::IndexReply reply = make_page_reply(make_key_page(ObjectId{round.query.key_owner()}));
   reply.set_is_unready(true);
   send_reply(round.request_key, std::move(reply));

@@ -79,8 +79,7 @@ int create_object(lua_State* state, Invocation& invocation) {
   }
   proto::Action::CreateObject request;
   type != nullptr ? request.set_type_name(name) : request.set_kind(kind);
-  if (game::has_position(kind))
-    *request.mutable_pose() = to_proto(read_destination(state, options));
+  if (game::has_position(kind)) *request.mutable_pose() = to_proto(read_pose(state, options));
   const ObjectId id = game::create_object(transaction, Object{}, request);
   if (!invocation.get_handlers().find(HandlerType::create, name).empty())
     invocation.save_script_state(id, {});
@@ -94,6 +93,20 @@ int delete_object(lua_State* /*state*/, Invocation& invocation) {
   return 0;
 }
 
+// A rerun may have placed `root` relative to a replayed pose of `other`, which has moved on since.
+void follow_movement(Invocation& invocation, const Object& root, const Object& other) {
+  game::Transaction& transaction = invocation.get_transaction();
+  const auto is_placed = [&](ObjectId id) {
+    return transaction.has_teleported(id) || transaction.is_new_id(id);
+  };
+  if (!is_placed(root.id) || is_placed(other.id) || !transaction.has_read_pose(other.id)) return;
+  const Vector3 movement = other.pose.position - invocation.read_root_pose(other).position;
+  if (movement == Vector3{}) return;
+  Pose destination = root.pose;
+  destination.position = destination.position + movement;
+  game::teleport(transaction, root, destination);
+}
+
 int couple(lua_State* /*state*/, Invocation& invocation) {
   const Object child = invocation.read_root(1);
   const Object parent = invocation.read_root(2);
@@ -101,7 +114,11 @@ int couple(lua_State* /*state*/, Invocation& invocation) {
   game::require(game::get_kind(child) != proto::KIND_DOOR, proto::RESULT_WRONG_KIND);
   game::require(child.id != parent.id, proto::RESULT_MALFORMED);
   game::require(child.pose.instance == parent.pose.instance, proto::RESULT_OUT_OF_RANGE);
-  game::couple_objects(invocation.get_transaction(), child, parent);
+  follow_movement(invocation, child, parent);
+  follow_movement(invocation, parent, child);
+  game::Transaction& transaction = invocation.get_transaction();
+  game::couple_objects(transaction, transaction.get_object(child.id),
+                       transaction.get_object(parent.id));
   return 0;
 }
 

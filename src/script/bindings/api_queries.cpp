@@ -31,6 +31,35 @@ std::string encode_entry_values(const proto::IndexQuery& query, const proto::Obj
                      game::get_public_state(data).name(), values.SerializeAsString());
 }
 
+// Adds the difference between `before` and `after` to `saved`, which may be older than both.
+void apply_own_changes(const Object& before, const Object& after, proto::Object& saved) {
+  proto::ObjectData& data = *saved.mutable_data();
+  std::map<std::string, proto::Value> values = game::collect_saved_fields(data);
+  std::map<std::string, proto::Value> former_values = game::collect_saved_fields(*before.data);
+  for (const auto& [name, value] : game::collect_saved_fields(*after.data)) {
+    const auto former = former_values.extract(name);
+    if (!former || !game::are_equal(former.mapped(), value)) values[name] = value;
+  }
+  for (const auto& [name, value] : former_values) values.erase(name);
+  // An entry reads a field from whichever section has it.
+  proto::ServerState server_state = game::get_server_state(data);
+  server_state.clear_fields();
+  for (const auto& [name, value] : values) {
+    proto::Field& field = *server_state.add_fields();
+    field.set_name(name);
+    *field.mutable_value() = value;
+  }
+  proto::PublicState public_state = game::get_public_state(data);
+  public_state.clear_fields();
+  const std::string name = game::get_public_state(*after.data).name();
+  if (name != game::get_public_state(*before.data).name()) public_state.set_name(name);
+  data.set_server_state(server_state.SerializeAsString());
+  data.set_public_state(public_state.SerializeAsString());
+  data.clear_controller_state();
+  data.set_balance(data.balance() + after.data->balance() - before.data->balance());
+  if (before.pose != after.pose) *saved.mutable_pose() = to_proto(after.pose);
+}
+
 // Returns the saved page, with the changes that the transaction has made so far.
 proto::IndexPage fetch_page(lua_State* state, Invocation& invocation,
                             const proto::IndexQuery& query) {
@@ -46,19 +75,21 @@ proto::IndexPage fetch_page(lua_State* state, Invocation& invocation,
   proto::IndexQuery saved_query = query;
   HashSet<ObjectId> changed_ids;
   std::vector<proto::IndexEntry> changed_entries;
+  // Their entries stay in their positions. Each has its states before and after the changes.
+  std::map<ObjectId, std::pair<const Object*, const Object*>> edited_objects;
   for (const TouchedObject& touched : touched_objects) {
     const Object* object = transaction.get_store().find(touched.id);
     const Object* before = touched.before ? &*touched.before : nullptr;
     const std::optional<std::string> former_key = find_key(before);
     std::optional<std::string> key = find_key(object);
     if (before != nullptr && (former_key || key)) {
-      const std::string former_values = encode_entry_values(query, *before->data);
-      if (former_key == key && before->pose == object->pose &&
-          former_values == encode_entry_values(query, *object->data)) {
+      if (former_key == key && before->data->state_version() == object->data->state_version() &&
+          before->data->balance() <= object->data->balance()) {
+        if (!query.omits_objects()) edited_objects.emplace(touched.id, std::pair(before, object));
         continue;
       }
       // The entry shows values that the script may not have read, and the page must be as recent.
-      invocation.get_digest().add_bytes(former_values);
+      invocation.get_digest().add_bytes(encode_entry_values(query, *before->data));
     }
     changed_ids.insert(touched.id);
     // The saved page needs a replacement for each entry that the transaction may have removed.
@@ -71,7 +102,13 @@ proto::IndexPage fetch_page(lua_State* state, Invocation& invocation,
 
   std::vector<const proto::IndexEntry*> entries;
   for (const proto::IndexEntry& entry : saved_page->entries()) {
-    if (!changed_ids.contains(read_key_id(entry.key()))) entries.push_back(&entry);
+    const ObjectId id = read_key_id(entry.key());
+    if (const auto edited = edited_objects.find(id); edited != edited_objects.end()) {
+      const auto [before, after] = edited->second;
+      apply_own_changes(*before, *after, *changed_entries.emplace_back(entry).mutable_object());
+    } else if (!changed_ids.contains(id)) {
+      entries.push_back(&entry);
+    }
   }
   for (const proto::IndexEntry& entry : changed_entries) entries.push_back(&entry);
   proto::IndexPage page = merge_pages(query, std::array{saved_page}, std::move(entries));

@@ -18,7 +18,7 @@ constexpr Duration min_retry_interval = 50ms;
 constexpr Duration max_retry_interval = 1s;
 // The handler of a locked root can't use its page.
 constexpr Duration unused_page_timeout = 1s;
-constexpr std::size_t max_stalled_key_count = 4'096;
+constexpr std::size_t max_stalled_key_count = 16'384;
 
 // The leader omits a page that exceeds the estimate, unless that is max_query_page_byte_count.
 std::size_t estimate_reply_size(const proto::IndexQuery& query,
