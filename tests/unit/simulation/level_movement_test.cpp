@@ -354,19 +354,28 @@ TEST_F(LevelMovementTest, ReportFromBeforeATeleportOrAMountMovesNothing) {
 
 TEST_F(LevelMovementTest, PlayersAtOnePositionWhoCarryEachOtherFallAsFastAsOneAlone) {
   start_on_level();
+  // Every step has a report of the member that steers.
+  const auto report_own_poses = [&] {
+    for (const ObjectId id : {bob_, alice_}) report_pose(id, get_object(id).pose);
+  };
   for (const ObjectId id : {alice_, bob_})
-    ASSERT_EQ(run_action(id, game::make_teleport_action({}, make_pose(485, 100, 100))),
+    ASSERT_EQ(run_action(id, game::make_teleport_action({}, make_pose(480.5, 100))),
               proto::RESULT_OK);
+  cluster_.run_for(500ms);
+  for (const ObjectId id : {alice_, bob_}) report_pose(id, make_pose(478.5, 100));
+  cluster_.run_for(2 * step_duration);
   const Instant start_time = leader_host_.get_time();
-  for (int count = 0; leader_host_.get_time() < start_time + 4s; ++count) {
+  for (int count = 0; leader_host_.get_time() < start_time + 2500ms; ++count) {
     const auto [carrier, target] =
         count % 2 == 0 ? std::pair{alice_, bob_} : std::pair{bob_, alice_};
+    report_own_poses();
     ASSERT_EQ(run_action(carrier, make_action(target, "grapple {}")), proto::RESULT_OK);
-    report_pose(carrier, get_object(carrier).pose);
+    report_own_poses();
+    cluster_.run_for(step_duration);
+    report_own_poses();
     ASSERT_EQ(run_action(carrier, make_action({}, "release {}")), proto::RESULT_OK);
-    for (const ObjectId id : {alice_, bob_}) report_pose(id, get_object(id).pose);
   }
-  for (const ObjectId id : {alice_, bob_}) EXPECT_LT(get_z_m(id), 100 - 4.9 * 3 * 3);
+  for (const ObjectId id : {alice_, bob_}) EXPECT_LT(get_z_m(id), -4.9 * 2 * 2);
 }
 
 TEST_F(LevelMovementTest, PlayersWhoPullEachOtherGainNoSpeed) {

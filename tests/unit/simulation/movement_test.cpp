@@ -227,7 +227,8 @@ TEST_F(MovementTest, HandoffLosesNoStepAtALongRoundTrip) {
   const ObjectId leader = add_car(600);
   const ObjectId follower = add_car(400);
   start_cluster();
-  for (SimulatedHost* host : {&west_host_, &east_host_}) host->network_delay = {150ms, 150ms};
+  for (SimulatedHost* host : {&west_host_, &east_host_, &leader_host_})
+    host->network_delay = {150ms, 150ms};
   cluster_.run_for(20s);
   ASSERT_EQ(get_object(follower).partition, west_partition);
   const double distance_m = get_x_m(leader) - get_x_m(follower);
