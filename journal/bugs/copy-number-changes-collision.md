@@ -8,3 +8,6 @@
   has the collision mesh's center.
 - **Tests.** `CollisionNamesTest.PositionSelectsACopyWhateverTheNumbersAre` and
   `CollisionNamesTest.ChildReplacesItsParentWhateverTheNumbersAre`.
+- **Bugs of the fix.** An independent model tester found that `House.001-colonly` no longer matched `House.001`, and that
+  a part outside its sibling's box replaced their whole group. `CollisionNamesTest.NumberBeforeTheMarkerNamesItsCopy`
+  and `CollisionNamesTest.PartBesideItsSiblingDoesNotReplaceTheirGroup` show both.

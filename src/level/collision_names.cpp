@@ -101,10 +101,15 @@ class TargetFinder {
     const std::optional<std::size_t> parent_index = nodes_[index].parent_index;
     ScopedName parent = parent_index ? get_scoped_name(nodes_[*parent_index]) : ScopedName{};
     for (const std::string& stem : marker.target_stems) {
-      const bool names_parent = !stem.empty() && remove_number(parent.second, '.') == stem;
+      // A name such as "House.001-colonly" selects one copy.
+      const bool has_number = remove_number(stem, '.') != stem;
+      const bool names_parent =
+          !stem.empty() && (has_number ? parent.second : remove_number(parent.second, '.')) == stem;
       if (names_parent && !is_group(nodes_[*parent_index].definition)) return parent;
+      ScopedName name{parent_index, stem};
+      if (has_number && names_.contains(name)) return name;
       if (auto sibling = find_sibling(index, stem, stem + marker.copy_number)) return sibling;
-      if (names_parent) return parent;
+      if (names_parent && !copies_.contains(name)) return parent;
     }
     return std::nullopt;
   }

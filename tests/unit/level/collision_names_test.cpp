@@ -109,6 +109,29 @@ TEST(CollisionNamesTest, ChildReplacesItsParentWhateverTheNumbersAre) {
   EXPECT_THAT(scene.list_solid_nodes(), UnorderedElementsAre(collider));
 }
 
+TEST(CollisionNamesTest, NumberBeforeTheMarkerNamesItsCopy) {
+  for (const char* name : {"House.001-colonly", "UCX_House.001_01"}) {
+    for (const bool is_child : {false, true}) {
+      NamedScene scene;
+      const std::size_t original = scene.add_object("House");
+      const std::size_t copy = scene.add_object("House.001");
+      const std::size_t collider =
+          scene.add_object(name, is_child ? std::optional(copy) : std::nullopt);
+      EXPECT_THAT(scene.list_solid_nodes(), UnorderedElementsAre(original, collider)) << name;
+    }
+  }
+}
+
+TEST(CollisionNamesTest, PartBesideItsSiblingDoesNotReplaceTheirGroup) {
+  NamedScene scene;
+  const std::size_t group = scene.add_node({{"name", "House.002"}});
+  scene.add_object_at("House.003", 0, group);
+  const std::size_t walls = scene.add_object_at("UCX_House_01.001", 0, group);
+  const std::size_t porch = scene.add_object_at("UCX_House_02.001", 4, group);
+  const std::size_t fence = scene.add_object_at("Fence.001", 20, group);
+  EXPECT_THAT(scene.list_solid_nodes(), UnorderedElementsAre(walls, porch, fence));
+}
+
 TEST(CollisionNamesTest, SiblingIsReplacedInsteadOfTheGroupWithItsName) {
   for (const char* number : {"", ".003"}) {
     NamedScene scene;
