@@ -25,6 +25,15 @@ void vacate_unlinked_seats(proto::ObjectData& vehicle) {
   vehicle.set_public_state(state.SerializeAsString());
 }
 
+// The root would wait for a level that no shard has any more.
+void clear_lost_terrain_version(const proto::WorldDefinition& definition, proto::ObjectData& root) {
+  proto::ServerState state = game::get_server_state(root);
+  if (state.terrain_version() <= definition.version()) return;
+  state.clear_terrain_version();
+  state.clear_terrain_digest();
+  root.set_server_state(state.SerializeAsString());
+}
+
 std::set<std::string> read_placement_keys(const proto::WorldDefinition& definition) {
   proto::Content content;
   if (!content.ParseFromString(definition.content())) {
@@ -67,8 +76,10 @@ void restore_rows(RepairedCut& cut) {
 
 void repair_game_state(const proto::WorldDefinition& surviving_definition, RepairedCut& cut) {
   for (proto::ShardState& state : cut.states) {
-    for (proto::Object& object : *state.mutable_objects())
+    for (proto::Object& object : *state.mutable_objects()) {
       vacate_unlinked_seats(*object.mutable_data());
+      clear_lost_terrain_version(cut.states.front().definition(), *object.mutable_data());
+    }
   }
   if (!cut.gaps.empty()) restore_rows(cut);
   // No object names its placement, so removing these keys could create one twice.

@@ -5,8 +5,9 @@
 
 namespace nimbara::backup {
 
-// Vacates the seats of riders whose link repair_cut has removed, and adds the placements of lost
-// edits to cut.losses. `surviving_definition` is that of shard 0 before the repair.
+// Vacates the seats of riders whose link repair_cut has removed, ends the waits for lost levels,
+// and adds the placements of lost edits to cut.losses. `surviving_definition` is that of shard 0
+// before the repair.
 void repair_game_state(const proto::WorldDefinition& surviving_definition, RepairedCut& cut);
 
 }  // namespace nimbara::backup
