@@ -13,3 +13,6 @@
   to it through a closed door. A root that can't steer now gathers nobody, as
   `LevelMovementTest.PlayerWhoLeavesAFixedObjectPassesNoDoor` shows. A root that can steer counts as having moved,
   because nothing saved tells otherwise.
+- **Another one.** That tester also entered a closed garage by mounting and leaving a trailer whose truck was inside.
+  `mount` now refuses a vehicle that is cut off from its steering root, as
+  `LevelMovementTest.NobodyMountsATrailerWhoseVehicleIsBehindAClosedDoor` shows.

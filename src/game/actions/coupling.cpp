@@ -115,17 +115,21 @@ void gather_group(Transaction& transaction, ObjectId member, const Object& carri
   invalidate_group_reports(transaction, member);
 }
 
-// On a level only `steering_root` has collided, so the offset of `child` may have taken it behind a
+// On a level only `steering_root` collides, so the offset of `member` may have taken it behind a
 // wall or a door, or into a hill. A shop or a prop has taken it nowhere.
+bool is_cut_off(const Transaction& transaction, const Object& member, const Object& steering_root) {
+  const ObstacleMap* obstacles = transaction.get_obstacles();
+  return obstacles != nullptr && member.pose.position != steering_root.pose.position &&
+         can_steer(steering_root) && has_level(transaction, member) &&
+         !can_body_pass(*obstacles, steering_root.pose, member.pose.position);
+}
+
 void free_detached_child(Transaction& transaction, const Object& child,
                          const Object& steering_root) {
-  if (child.id == steering_root.id || !can_steer(steering_root)) return;
+  if (child.id == steering_root.id) return;
   inherit_terrain_version(transaction, child.id, steering_root);
-  if (!has_level(transaction, child)) return;
-  inherit_body_state(transaction, child.id, steering_root);
-  const ObstacleMap* obstacles = transaction.get_obstacles();
-  if (obstacles != nullptr && child.pose.position != steering_root.pose.position &&
-      !can_body_pass(*obstacles, steering_root.pose, child.pose.position))
+  if (has_level(transaction, child)) inherit_body_state(transaction, child.id, steering_root);
+  if (is_cut_off(transaction, child, steering_root))
     gather_group(transaction, child.id, steering_root);
 }
 
@@ -175,6 +179,9 @@ void mount(Transaction& transaction, const Object& vehicle) {
   proto::PublicState state = get_public_state(*vehicle.data);
   require(static_cast<std::uint32_t>(state.riders_size()) < state.seat_count(),
           proto::RESULT_NO_FREE_SEAT);
+  // The dismount would take the rider through the obstacle.
+  require(!is_cut_off(transaction, vehicle, find_root(transaction.get_store(), vehicle)),
+          proto::RESULT_OBSTRUCTED);
   gather_group(transaction, rider.id, vehicle);  // First, so that the link widens no group.
   couple_objects(transaction, rider, vehicle);
   state.add_riders(to_number(rider.id));

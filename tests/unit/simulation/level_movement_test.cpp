@@ -454,6 +454,15 @@ TEST_F(LevelMovementTest, RiderOfATrailerLeavesItNeitherInsideTheRampNorAtADoor)
   }
 }
 
+TEST_F(LevelMovementTest, NobodyMountsATrailerWhoseVehicleIsBehindAClosedDoor) {
+  const ObjectId trailer = add_car();
+  const ObjectId truck = add_object(game::make_player_vehicle({}, make_pose(481, 100)));
+  add_object(game::make_door({}, make_pose(483, 100)));
+  start_on_level();
+  ASSERT_EQ(run_action(alice_, game::make_attach_action(trailer, truck)), proto::RESULT_OK);
+  EXPECT_EQ(run_action(alice_, make_action(trailer, "mount {}")), proto::RESULT_OBSTRUCTED);
+}
+
 TEST_F(LevelMovementTest, PlayerWhoLeavesAFixedObjectPassesNoDoor) {
   const ObjectId bar = add_object(game::make_container({}, make_pose(481, 100)));
   const ObjectId door = add_object(game::make_door({}, make_pose(483, 100)));
