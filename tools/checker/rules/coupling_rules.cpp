@@ -43,6 +43,9 @@ void verify_mount(ActionVerifier& verifier) {
                    RESULT_NO_FREE_SEAT, "the vehicle has no free seat");
   verifier.require(verifier.actor.details->data.links().empty(), RESULT_ALREADY_COUPLED,
                    "the actor is coupled");
+  // On a level, an obstacle may be between a trailer and the member that steers it.
+  verifier.allow_refusal(vehicle.parent() != 0 && !verifier.context.definition.levels().empty(),
+                         RESULT_OBSTRUCTED);
   link_target(verifier);
   verifier.ruling.effects.set_actor_destination(verifier.actor, verifier.target.details->instance,
                                                 verifier.target.position);
