@@ -179,6 +179,7 @@ The [manual](../docs) describes the present.
 - [Fuzzing, and the nine reported failures](fuzzing.md)
 - [What the code assumes about its libraries](library-assumptions.md)
 - [Limits and checks that had been loosened](loosened-limits.md)
+- [Weakened checks and replaced tests](weakened-checks.md)
 - [The independent audit](independent-audit.md)
 - [Game timers in the audit](audit-game-timers.md)
 

@@ -1,0 +1,62 @@
+# Weakened checks and replaced tests
+
+An audit of 0.5.0 listed 14 checks that had become weaker, V1 to V14. This entry gives their state, and a verdict on every change to an
+existing test, harness or oracle since e37980da. It was reviewed by a model that wrote none of the changes. The verdicts come from
+reading the code: no replacement test was run without its fix.
+
+## V1 to V14
+
+Five are strict again, three are partly restored, and six are unchanged.
+
+| Id | Check | State | What it can still hide |
+|---|---|---|---|
+| V1 | Chat before a removal from a channel | Strict again | Nothing. The four scripts require the right chat and no gap flag. |
+| V2 | Gaps near `leave_channel` in the audit | Strict again | Nothing. Neither a removal nor a join excuses a gap. |
+| V3 | Order of a stream's events | Partly restored | An event for everybody or for one character may overtake one that a fault has delayed by 2 s. `promises.md` was narrowed to say so. `check_safety` accepts it without a fault too. |
+| V4 | The client audit | Partly restored | An incomplete first frame and a timeout of 20 s fail again. The run in ctest still has `--safety-only`, so it ignores waits of 5 to 20 s, and stale, deleted or absent objects. Any `rate_limited` passes, and `repeatAction` retries it without limit. |
+| V5 | Faults that hit a backlog | Strict again | Nothing. The change is reverted. |
+| V6 | `full_restart.toml` | Still weaker | The scenario is still deleted, and with it the checker's verdict on a restart of all replicas, nodes and gateways together. |
+| V7 | The flood in `runaway_script_test.js` | Still weaker | The refusal of all but one of 180 unprivileged actions. `k76_short_overload_refuses_actions.js` shows the bug as an expected failure. |
+| V8 | Slow steps on levels | Strict again | Only a wall, a steep slope, a ceiling or a building near the step excuses it. Every version of the level counts. |
+| V9 | The split of a crowd | Still weaker | An unsplit crowd of over 150 players, up to half the mean per node, once that mean exceeds 300. `partitioning.md` states that threshold, and P22 does not. |
+| V10 | Entering an event's area | Strict again | Nothing. The tolerance is 50 ms again. |
+| V11 | Takeovers in `starvation_test.cpp` | Still weaker | One takeover for a heartbeat timeout per run, and holds that grow less than threefold. |
+| V12 | An action during an interrupted `apply` | Still weaker | Actions that time out until a second `apply`. The test still detects an overwritten write. |
+| V13 | Light bots in five scenarios | Still weaker | Falling ticks and undecodable rows in nine tenths of the clients. The new `packed_venue.toml` and `teleporting_crowds.toml` use them too. |
+| V14 | The speed allowance across leaders | Partly restored | A new term alone restores nothing. But `repeated_slot_count` sums over all partitions: if N partitions repeat k slots, every object regains (N − 1) × k steps, and five steps are the whole allowance. |
+
+## Changed and replaced tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| `online_character_in_stopped_district_blocks_user.js` | It required a login during the outage. It now requires the wait and its reported cause, and aborts the first session instead of logging out. | **Weaker.** The reported bug is now the expected result. [Two promises conflict](session-replacement.md#the-limit-and-a-stopped-district), and `users.md` was narrowed. No test has the logout during the outage. |
+| `MovementLimits::crosses_level` | It is off for an instance once any definition lacks that instance's level. | **Weaker.** It hides every step through a wall for the rest of a run that adds or removes the level. |
+| `is_gathered`, `optional_destinations` in the checker | A member that leaves a group on a level may move to another member. | **Weaker** than the fix needs. It accepts that jump without a wall between them. |
+| `view_audit.cpp`, first frames | A first frame with a part of a shard passes if it has `is_view_incomplete`. | **Weaker** in that respect, also with one shard. A flag without a cause fails only if it lasts until the last frame. |
+| `view_audit.cpp`, otherwise | It checks presence, groups, and removals in first frames with several shards. | Stricter |
+| 32 deleted reproductions | Unit and simulator tests replace them. | Each has one. **Four variants have none**, as listed below. |
+| `forced_recovery_test.cpp` | An object that a surviving transaction with a loan has deleted may be absent after a repair. | Justified by the fix. It reads the product's own `TransferLog::deleted_ids`, so a wrong entry there would excuse a loss. |
+| `new_thread_dials_former_replicas.js` | It awaits exactly 3 and then 6 links, instead of sampling again and dividing. | As strict |
+| `event_delivery_test.cpp`, `trail_store_test.cpp`, `chat_test.cpp` | Log positions replace join times. Several tests require the event instead of the flag. The flag for an unknown audience comes after 117 s instead of 12 s. | Stricter, or justified by the fix. `RewindingClientGetsNothingFromBeforeItJoined` and `OnlyASignedBoundOrdersAJoinWithoutABarrier` cover the deleted test of a rewinding client. |
+| Seven scripts in `fixed/events/`, `event_audience_test.cpp`, `event_oracle.cpp` | No flag passes in place of an event, and none without a fault. | Stricter |
+| `event_checks.js`, `event_check.cpp` | A saved barrier orders a membership against another shard's event. | Justified by the fix. They trust the barrier between a removal's sending and its save. |
+| The client audit | See V4 and V5. It has the label `timing`, and one more corruption. | Stricter |
+| `restore_checks.js` | A restore must remove `membership_version`, and keep every other byte. | Justified by the fix |
+| `run.js` (9d64a184) | An expected failure gets three attempts. `k46_three_silent_gateways_delay_input.js` repeats its fault up to eight times instead of two. | Justified. Controls and fixed scripts run once, so no regression passes. It hides that an open bug has become rare. |
+| `k41_loan_within_limit_delays_bystanders.js`, `k76_short_overload_refuses_actions.js` | They run with the tests that need an idle machine. | As strict |
+| Scripts that moved to `fixed/` | Two comments changed, one of which adds a variant. Besides the first row's script, the others are identical. | As strict |
+| `rotation_keeps_leaked_secret.js`, `level_combat_test.cpp`, `user_model.cpp`, `user_race_test.cpp`, `random_run.cpp`, `handler_consistency_test.cpp` | More expectations, operations or workloads | Stricter |
+| `health_test.cpp`, `roleplay_rules.cpp`, `packed_level_test.cpp`, `level_movement_test.cpp` | An attack on an offline target is refused, a missing image is an error, and a player below a raised floor rises at once. | Justified by the fixes |
+| `action_sender_test.cpp`, `roleplay_test.cpp`, `staff_test.cpp`, `action_checker.cpp`, fixtures | They follow changed records, interfaces and service characters. | As strict |
+| `run_ctest.sh` | A data race in any process fails `make test`. | Stricter. A direct call of `ctest` no longer halts the servers of `bench_tests` on a race. |
+
+### Variants without a test
+
+The deleted scripts passed once with each of these variants, so their bugs are fixed, but CI would not notice a regression.
+
+| Script | Variant | What no test has |
+|---|---|---|
+| `towed_rider_dismounts_under_ground.js` | `--logout` | A rider who logs out in a trailer inside a slope |
+| `npc_without_health_stops_group.js` | `--tow` | A driver who tows a wrecked NPC vehicle |
+| `weapon_change_skips_interval.js` | `--edit` | An edit that shortens a type's attack interval |
+| `slow_log_keeps_lost_session.js` | `--latency` | A lost session at round trips of 220 ms |
