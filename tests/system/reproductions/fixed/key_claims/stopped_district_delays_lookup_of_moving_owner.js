@@ -1,7 +1,7 @@
 // Players in districts 1 and 2 keep paying into one account, which moves between them. While district 3 is paused, a lookup of its key
 // takes over 5 s, because it ends only if one of its reads, a second apart, meets the account outside a transit. The round trip
 // between districts is 150 ms. --control omits the pause.
-// Takes about 60 s.
+// Needs an idle machine.
 import { IS_CONTROL, callAction, expectAtMost, teleportPlayer } from "../../harness/index.js";
 import { getProcessIndex, isReplica, startProxiedCluster } from "../../harness/latency.js";
 
