@@ -179,8 +179,9 @@ void ViewAudit::update_current_times(const Frame& previous, const Frame& frame, 
   for (const auto& [shard, index] : frame.indexes) {
     if (!is_recent(frame, shard)) continue;
     // A first frame repeats the client's index of a shard that its gateway does not reach.
+    const bool may_lack_cells = frame.is_incomplete && logs_.size() > 1;
     const bool is_complete =
-        frame.is_reset && !frame.is_incomplete && shows_shard(frame, character, shard);
+        frame.is_reset && !may_lack_cells && shows_shard(frame, character, shard);
     times.try_emplace(shard, is_complete ? Instant::min() : frame.time);
   }
 }

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/simulator/random_run.h"
+#include "tests/simulator/random_workload.h"
 #include "tests/simulator/scripted_city.h"
 #include "tests/support/environment_variables.h"
 
@@ -64,6 +65,32 @@ TEST(SimulatedViewTest, OnlyAnObjectInAnUnansweredCellStaysInView) {
   EXPECT_EQ(client.find_object(departing), nullptr);
   EXPECT_EQ(client.find_object(deleted), nullptr);
   city.expect_no_violations();
+}
+
+// The workload teleports and couples across borders, and its sessions move between threads.
+TEST(SimulatedViewTest, WithoutAFaultOnlyLaterFramesAreIncompleteAndOnlyBriefly) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    const std::size_t shard_count = get_seed_shard_count(seed);
+    const CrowdedWorld world(seed, shard_count);
+    std::map<ObjectId, Instant> start_times;  // By character, while its view is incomplete.
+    SimulatedCity city(seed, world.get_record(),
+                       {.node_count = shard_count + 1, .max_gateway_thread_count = 3});
+    const RandomWorkload workload(city, world);
+    std::size_t first_frame_count = 0;
+    for (const SimulatedCity::Player& player : city.players) {
+      player.get_process().observe_frame = [&](const ViewFrame& frame, const Client& client) {
+        const Instant now = city.cluster.get_scheduler().get_time();
+        const Instant start_time =
+            start_times.try_emplace(client.get_character(), now).first->second;
+        if (!frame.is_view_incomplete) start_times.erase(client.get_character());
+        first_frame_count += frame.is_reset ? 1 : 0;
+        EXPECT_LE((now - start_time) / 1ms, frame.is_reset ? INT64_MAX : 500) << "seed " << seed;
+        EXPECT_FALSE(frame.is_reset && frame.is_view_incomplete) << "seed " << seed;
+      };
+    }
+    city.cluster.run_for(5s);
+    EXPECT_GE(first_frame_count, city.players.size() / 2);
+  }
 }
 
 // Each gateway has another round trip of 60 to 200 ms to each shard, and to the players.
