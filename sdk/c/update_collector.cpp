@@ -189,7 +189,8 @@ void UpdateCollector::add_event(nimbara_event event, std::string text, std::stri
                                 std::string channel) {
   // U+0000 would end a C string, whose first part could be the name of another event.
   const auto store_string = [&](std::string& string) {
-    boost::replace_all(string, std::string(1, '\0'), "\uFFFD");
+    if (string.find('\0') != std::string::npos)
+      boost::replace_all(string, std::string(1, '\0'), "\uFFFD");
     return strings_.emplace_back(std::move(string)).c_str();
   };
   event.text = store_string(text);

@@ -203,14 +203,17 @@ class DuplicateRemover {
       return find_present_state(member.id()).object != nullptr;
     });
     if (loan == latest_loans_.end() || lender == members.end()) return;
+    const RootCopy lender_copy = find_present_state(lender->id());
+    if (lender_copy.object == nullptr) return;
     for (const proto::Object& member : members) {
-      const std::uint64_t id =
-          find_present_state(member.id()).object != nullptr ? member.id() : lender->id();
+      proto::Object* copy = find_present_state(member.id()).object;
+      proto::Object& root = copy != nullptr ? *copy : *lender_copy.object;
       const std::int64_t amount = get_balance_change(loan->second->message->loan(), member.id());
-      losses_.push_back(fmt::format("object {} gets the outcome of loan {} (amount {} of {})", id,
-                                    lending.id(), amount - add_money(id, amount), amount));
+      losses_.push_back(fmt::format("object {} gets the outcome of loan {} (amount {} of {})",
+                                    root.id(), lending.id(), amount - add_money(root, amount),
+                                    amount));
     }
-    Container& output = *find_present_state(lender->id()).container;
+    Container& output = *lender_copy.container;
     ObjectList unknown_items = merge_loan_items(
         lending.items(), std::exchange(loan->second->objects, {}), deleted_ids, lender->id(),
         output.message ? output.message->loan().roots() : output.objects, output.objects);
@@ -231,12 +234,12 @@ class DuplicateRemover {
   }
 
   // A debit also takes from the messages that `root` has yet to get. Returns the rest of `amount`.
-  std::int64_t add_money(std::uint64_t root, std::int64_t amount) {
-    proto::ObjectData& data = *find_present_state(root).object->mutable_data();
+  std::int64_t add_money(proto::Object& root, std::int64_t amount) {
+    proto::ObjectData& data = *root.mutable_data();
     data.set_balance(add_within_range(data.balance(), amount));
     for (Container& container : containers_) {
       if (amount < 0 && container.message && !container.is_discarded &&
-          container.message->target() == root)
+          container.message->target() == root.id())
         container.message->set_amount(add_within_range(container.message->amount(), amount));
     }
     return amount;
