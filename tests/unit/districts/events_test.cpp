@@ -243,6 +243,21 @@ TEST_F(ChannelEventsTest, StaffCommandTakesEffectInEveryDistrictOnceItIsSaved) {
   EXPECT_EQ(gap_count_, 0);
 }
 
+TEST_F(ChannelEventsTest, ChatBelowTheIndexOfALostBarrierIsDelivered) {
+  ASSERT_EQ(run_action(speaker_, {}, "join_channel { name: 'radio' }"), proto::RESULT_OK);
+  run_command(get_client().get_character(), make_teleport(100, 100));
+  lose_records(1, [&] {
+    cluster.run_for(10s);
+    proto::Action action;
+    action.mutable_join_channel()->set_name("radio");
+    client_host_->post([&] { get_client().send_action(action); });
+    wait_for_membership(true);
+  });
+  send_chat("after the recovery");
+
+  wait_until([&] { return !texts_.empty(); });
+}
+
 TEST_F(ChannelEventsTest, JoinWaitsAtMost3SecondsForAStoppedDistrict) {
   stop_shard(2);
   for (const auto& [action, max_delay] :
