@@ -46,5 +46,5 @@ The design had missed that a wait changes the order of handlers. An independent 
 - With several shards, a transaction that changes a membership runs twice, and waits for one commit in every shard. While a shard stops, it
   waits up to 0.7 s, or 3 s if the two leaders had no link or its disks hang. Later writers of that character wait too.
 - Each record with a channel or area event has one index per shard, and so does each character that has changed a membership.
-- A migration can't wait, so its changes have no barriers, and concurrent chat of another shard raises the flag.
+- A change while the event's shard is unreachable raises the flag for that shard's concurrent chat, because nothing orders the two.
 - World times still order a move against another shard's area event within one transit, where a barrier for every step is unaffordable.

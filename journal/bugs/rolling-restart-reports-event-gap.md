@@ -4,7 +4,8 @@
 
 **How it showed.** The replicas restarted one at a time, and 16 s later the gateways did. Every client got the gap flag.
 
-The long audit had once seen a gap 83 ms after a switch, for a login that had seen replicas fail. This cause fits it, but that run was not repeated.
+The long audit had once seen a gap 83 ms after a switch, for a login that had seen replicas fail. This cause fits it, and
+`EventAudienceTest.NoFlagWithRollingRestarts` shows no such gap. That run itself was not repeated.
 
 **Cause.** A restarted replica reports that it lacks the events up to its checkpoint. A running gateway knew from its feed that there were
 none, and ignored the report. Its clients' positions therefore stayed below that index, and the next gateway took the report for a loss.

@@ -134,15 +134,12 @@ bool MembershipHistory::follows_missing_change(const proto::FeedEvent& event,
   const LogIndex barrier_index = get_known_index(version.barrier_indexes(), shard);
   if (index <= barrier_index) return false;
   const ShardId change_shard{version.shard()};
-  const LogIndex dropped_index = store_.get_dropped_index(get_city_stream(change_shard));
-  if (shard == change_shard) return !is_in_transit(version) && index > dropped_index;
+  if (shard == change_shard)
+    return !is_in_transit(version) && index > store_.get_dropped_index(get_city_stream(shard));
   if (barrier_index != LogIndex{}) return true;
   // An event that follows the barrier of the change's own shard was saved after the change began.
-  // A migration has none, but the feed of the character's shard has dropped the change it lacks.
   const LogIndex own_index = get_known_index(version.barrier_indexes(), change_shard);
-  if (own_index != LogIndex{}) return follows_position(event, change_shard, own_index);
-  return change_shard == confirmed_point_->shard && dropped_index != LogIndex{} &&
-         follows_position(event, change_shard, dropped_index);
+  return own_index != LogIndex{} && follows_position(event, change_shard, own_index);
 }
 
 }  // namespace nimbara::gateway
