@@ -1,7 +1,7 @@
 # Weakened checks and replaced tests
 
 An audit of 0.5.0 listed 14 checks that had become weaker, V1 to V14. This entry gives their state, and a verdict on every change to an
-existing test, harness or oracle since e37980da. It was reviewed by a model that wrote none of the changes. The verdicts come from
+existing test, harness or oracle from e37980da to ae8123c3. It was reviewed by a model that wrote none of the changes. The verdicts come from
 reading the code: no replacement test was run without its fix.
 
 ## V1 to V14
@@ -32,7 +32,7 @@ Five are strict again, three are partly restored, and six are unchanged.
 | `online_character_in_stopped_district_blocks_user.js` | It required a login during the outage. It now requires the wait and its reported cause, and aborts the first session instead of logging out. | **Weaker.** The reported bug is now the expected result. [Two promises conflict](session-replacement.md#the-limit-and-a-stopped-district), and `users.md` was narrowed. No test has the logout during the outage. |
 | `MovementLimits::crosses_level` | It is off for an instance once any definition lacks that instance's level. | **Weaker.** It hides every step through a wall for the rest of a run that adds or removes the level. |
 | `is_gathered`, `optional_destinations` in the checker | A member that leaves a group on a level may move to another member. | **Weaker** than the fix needs. It accepts that jump without a wall between them. |
-| `view_audit.cpp`, first frames | A first frame with a part of a shard passes if it has `is_view_incomplete`. | **Weaker** in that respect, also with one shard. A flag without a cause fails only if it lasts until the last frame. |
+| `view_audit.cpp`, first frames | A first frame with a part of a shard passes if it has `is_view_incomplete`. | **Weaker** in that respect, with several shards. Six runs without faults reject the flag in a first frame, or for over 500 ms. Runs with faults require no cause for it. |
 | `view_audit.cpp`, otherwise | It checks presence, groups, and removals in first frames with several shards. | Stricter |
 | 32 deleted reproductions | Unit and simulator tests replace them. | Each has one. **Four variants have none**, as listed below. |
 | `forced_recovery_test.cpp` | An object that a surviving transaction with a loan has deleted may be absent after a repair. | Justified by the fix. It reads the product's own `TransferLog::deleted_ids`, so a wrong entry there would excuse a loss. |
@@ -48,6 +48,9 @@ Five are strict again, three are partly restored, and six are unchanged.
 | `rotation_keeps_leaked_secret.js`, `level_combat_test.cpp`, `user_model.cpp`, `user_race_test.cpp`, `random_run.cpp`, `handler_consistency_test.cpp` | More expectations, operations or workloads | Stricter |
 | `health_test.cpp`, `roleplay_rules.cpp`, `packed_level_test.cpp`, `level_movement_test.cpp` | An attack on an offline target is refused, a missing image is an error, and a player below a raised floor rises at once. | Justified by the fixes |
 | `action_sender_test.cpp`, `roleplay_test.cpp`, `staff_test.cpp`, `action_checker.cpp`, fixtures | They follow changed records, interfaces and service characters. | As strict |
+| `verify_mount` in the checker | The mount of a trailer on a level may be refused as obstructed. | Justified by the fix, but it requires no obstacle, so it hides a false refusal. |
+| `stopped_district_delays_lookup_of_moving_owner.js` | It runs with the tests that need an idle machine, after it exceeded its limit twice beside nine other cities on four CPUs. | The limit is unchanged. It no longer shows slow lookups on a starved machine. |
+| `PlayersAtOnePositionWhoCarryEachOtherFallAsFastAsOneAlone`, `HandoffLosesNoStepAtALongRoundTrip` | As first written, they passed without their fixes, according to ac11aac7. | Stricter |
 | `run_ctest.sh` | A data race in any process fails `make test`. | Stricter. A direct call of `ctest` no longer halts the servers of `bench_tests` on a race. |
 
 ### Variants without a test
