@@ -165,7 +165,7 @@ std::vector<std::string> SimulatedCity::drain_and_check(
   for (int quiet_count = 0; quiet_count < 2;) {
     std::vector<LogIndex> indexes(logs_.size());
     std::ranges::transform(logs_, indexes.begin(), &LogObserver::get_last_index);
-    cluster.run_for(500ms);
+    cluster.run_for(drain_interval);
     missing_progress = describe_missing_progress(indexes);
     if (missing_progress.empty() && describe_imbalance) missing_progress = describe_imbalance();
     quiet_count = missing_progress.empty() ? quiet_count + 1 : 0;

@@ -101,6 +101,8 @@ class SimulatedCity {
   std::vector<SimulatedHost*> nodes;
   std::vector<SimulatedHost*> gateways;
   std::deque<Player> players;
+  // Between two checks of drain_and_check. The last change must reach each client within it.
+  Duration drain_interval = 500ms;
   ViewAudit view_audit{world_.definition().view(), logs_};
   SimulatedCluster cluster;  // Last, so that the processes end before their disks.
 };
