@@ -15,8 +15,8 @@ using level::Json;
 
 level::GltfBuilder make_example_file() {
   level::GltfBuilder file;
-  file.files = {{"a b.png", level::png_bytes}};
-  file.add_texture({{"uri", "missing.png"}});
+  file.files = {{"a b.png", level::png_bytes}, {"fallback.png", level::png_bytes}};
+  file.add_texture({{"uri", "fallback.png"}});
   file.add_texture({{"bufferView", file.add_view(level::png_bytes)}});
   file.add_texture({{"uri", "a%20b.png"}});
   file.json["textures"][0]["extensions"]["EXT_texture_webp"]["source"] = 1;
