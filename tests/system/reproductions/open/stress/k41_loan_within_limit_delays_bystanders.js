@@ -1,4 +1,4 @@
-// On servers that run for a fifteenth of the time, a script's read of a distant group with 64,000 items, which is within the limit
+// On servers that run for 4 ms of each 144, a script's read of a distant group with 64,000 items, which is within the limit
 // of a loan, makes another player of the reader's district wait over 5 s. In --control the reader needs no loan.
 // Needs an idle machine.
 import { Cluster, IS_CONTROL, awaitResultCode, callAction, expectAtMost, sleep, teleportPlayer } from "../../harness/index.js";
@@ -23,7 +23,7 @@ for (let rootCount = 0; rootCount < 16; ++rootCount) {
 }
 const serverNames = [...cluster.commandLines.keys()].filter((name) => /^(replica|node)/.test(name));
 (async () => {
-  for (;; await sleep(10)) {
+  for (;; await sleep(4)) {
     cluster.sendSignal(serverNames, "SIGSTOP");
     await sleep(140);
     cluster.sendSignal(serverNames, "SIGCONT");
