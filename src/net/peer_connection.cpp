@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <boost/asio/post.hpp>
@@ -146,6 +147,10 @@ class PeerConnection final : public Connection {
 
   void start_handshake(const Address* dialled_address) override {
     descriptor_ = socket_.native_handle();
+    // After a pause, the accept queue has hundreds of abandoned dials, whose handshakes can't
+    // finish.
+    pollfd request{.fd = descriptor_, .events = POLLRDHUP};
+    if (dialled_address == nullptr && ::poll(&request, 1, 0) > 0) return fail("end of stream");
     stream_ = std::make_shared<PeerStream>(*tls_context_, dialled_address, descriptor_);
     receive_blocked_writes();
     process_input({});
