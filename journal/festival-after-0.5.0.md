@@ -1,0 +1,22 @@
+# What the fixes since 0.5.0 cost
+
+`scenarios/summarize.js --seed 9905 festival` ran on 32 idle vCPUs, alternately on 0.5.0 (5ae1184b) and on a2719671,
+three times each. All six runs were valid and passed.
+
+| Measure | 0.5.0 | a2719671 |
+|---|---|---|
+| Observer p99, steady, ms | 68.1, 68.9, 67.2 | 87.9, 67.8, 68.5 |
+| Observer p99, all samples, ms | 68.3, 80.2, 67.3 | 117.9, 112.0, 198.6 |
+| CPU of all servers, cores | 1.82, 1.93, 1.96 | 2.15, 2.23, 2.02 |
+| Stall of a paused node, ms | 319, 325, 378 | 381, 373, 458 |
+| Stall of a killed gateway, ms | 218, 309, 320 | 370, 290, 267 |
+| View completeness | 0.999989 to 0.999998 | 0.999983 to 0.999985 |
+
+`festival_level` ran once, only on a2719671. It was valid and violated no promise, but failed with a steady p99 of
+108.4 ms, on 2.74 cores.
+
+An earlier comparison with ae8123c3 and seed 9904 was disturbed by other tenants of its host. There, 0.5.0 passed three
+times. The newer commit passed once, with a completeness of 0.9992, and twice violated P23 while its vCPUs waited for
+57 s and more. 0.5.0 passed with a wait of 25 s.
+
+The cost is not traced to single fixes. The gateways' share is in [complete-views.md](complete-views.md).
