@@ -63,3 +63,15 @@ The deleted scripts passed once with each of these variants, so their bugs are f
 | `npc_without_health_stops_group.js` | `--tow` | A driver who tows a wrecked NPC vehicle |
 | `weapon_change_skips_interval.js` | `--edit` | An edit that shortens a type's attack interval |
 | `slow_log_keeps_lost_session.js` | `--latency` | A lost session at round trips of 220 ms |
+
+## Later changes
+
+Another model that wrote none of them read these.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 1f2defd4 | The expected failure of the large loan starves its servers more | Stricter |
+| a2719671 | The paused shard's replicas share one CPU | Stricter; its control restarts them without that limit |
+| 0a86c3dc | The long-distance runs drain for at least 2.6 s instead of 1.0 s | **Weaker.** It can hide a late private state, and needs a latency assertion. |
+| a9019987 | Two suppressions for ThreadSanitizer | **Weaker.** They hide any race through `ASN1_STRING_cmp`, and a wrong unlock of a `std::timed_mutex`. |
+| 8404c0ba | The level fuzzer's seed has all of its images | As strict |
