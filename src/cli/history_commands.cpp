@@ -131,7 +131,7 @@ void run_console(const ConsoleArguments& arguments) {
   const history::HistoryService service(
       {directory, get_first_shard_addresses(arguments.cluster), load_credentials(arguments.cluster),
        load_console_configuration(arguments), arguments.cluster.access.metrics_address,
-       add_certificate, history::get_erasure_file(arguments.cluster.directory)});
+       add_certificate, history::get_erasure_file(arguments.cluster.directory), history::get_webhook_start_file(arguments.cluster.directory)});
   spdlog::info("recording the history in {}", directory.string());
   console::Server server(options, service);
   spdlog::info("serving the console at {}", server.get_url());

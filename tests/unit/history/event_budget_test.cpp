@@ -129,6 +129,52 @@ TEST_F(EventBudgetTest, MigrationRestoresAndKeepsTheRowsOfContents) {
   EXPECT_THAT(reader.read_object_history({ring}), SizeIs(2));
 }
 
+TEST_F(EventBudgetTest, OnlyAPageThatLacksDroppedEventsOfItsNamesHasAGap) {
+  repeat_and_commit(500, [&](int) { add_event(flooder, "job.done"); });
+  const std::uint64_t first_kept = reader.read_feed({.names = {"job.*"}}).entries.at(0).sequence;
+  ASSERT_GT(first_kept, 3U);
+  const auto expect_flags = [&] {
+    EXPECT_TRUE(reader.read_feed({}).has_gap);
+    EXPECT_TRUE(reader.read_feed({first_kept - 2, {"job.*"}}).has_gap);
+    EXPECT_FALSE(reader.read_feed({first_kept - 1, {"job.*"}}).has_gap);
+    EXPECT_FALSE(reader.read_feed({.names = {"chat", "job"}}).has_gap);
+  };
+  expect_flags();
+  EXPECT_FALSE(reader.read_feed({.limit = 2}).has_gap);
+
+  Database(file, Database::Access::create).execute("DROP TABLE dropped_ranges; PRAGMA user_version = 4");
+  const HistoryWriter migrated_writer(file);
+  expect_flags();
+}
+
+TEST_F(EventBudgetTest, ARestoredHistoryHasAGapWhereTheOriginalHadDroppedEvents) {
+  for (int count = 0; count < 3; ++count) writer.add_dropped_event({.name = "order"});
+  writer.skip_sequences(5);
+  add_event(flooder, "order");
+  add_event(flooder, "order");
+  writer.commit({});
+
+  EXPECT_TRUE(reader.read_feed({4, {"order"}}).has_gap);
+  EXPECT_FALSE(reader.read_feed({5, {"order"}}).has_gap);
+}
+
+// The former history has issued cursor 5,000. The wall clock is lower at the rebuild, and higher at
+// the next start.
+TEST_F(EventBudgetTest, RefusesACursorOfAHistoryWhoseClockWasAhead) {
+  writer.add_sequence_jump(JumpCause::gap, 1'000);
+  add_event(flooder, "order");
+  writer.commit({});
+  EXPECT_THROW(std::ignore = reader.read_feed({5'000}), std::invalid_argument);
+
+  writer.add_sequence_jump(JumpCause::shard_order, 9'000);
+  add_event(flooder, "order");
+  writer.commit({});
+  EXPECT_THROW(std::ignore = reader.read_feed({5'000}), std::invalid_argument);
+  EXPECT_THAT(reader.read_feed({500}).entries, SizeIs(2));
+  EXPECT_THAT(reader.read_feed({1'001}).entries, SizeIs(1));
+  EXPECT_THAT(reader.read_feed({9'000}).entries, SizeIs(1));
+}
+
 TEST_F(EventBudgetTest, AFeedPageEndsAtItsSizeAndTheNextContinues) {
   repeat_and_commit(500, [&](int) { add_event(flooder, "sms"); });
   const FeedPage page = reader.read_feed({.max_text_byte_count = 1'200});

@@ -57,6 +57,25 @@ std::string make_name_patterns(const std::vector<std::string>& names) {
   return format_json(patterns);
 }
 
+std::size_t count_text_bytes(const Entry& entry) {
+  return entry.payload.size() + entry.arguments.size() +
+         (entry.contents && !entry.contents->empty() ? format_json(*entry.contents).size() : 0);
+}
+
+// `patterns` is a result of make_name_patterns. EventBudget describes the name of a source.
+bool has_dropped_events(Database& database, const std::string& patterns, std::uint64_t cursor,
+                        std::uint64_t next_cursor) {
+  return next_cursor > cursor && database.query_integer("PRAGMA user_version") >= 5 &&
+         database
+             .prepare(
+                 "SELECT 1 FROM dropped_ranges JOIN event_sources ON id = source "
+                 "WHERE last_sequence > ?1 AND first_sequence <= ?2 AND (?3 = '[]' OR EXISTS ("
+                 "SELECT 1 FROM json_each(?3) "
+                 "WHERE substr(name, 1, instr(name || char(10), char(10)) - 1) GLOB value))")
+             .bind(cursor, next_cursor, patterns)
+             .step();
+}
+
 // Keeps only the name of a script's action. A private message's text is also in its arguments.
 std::string remove_player_input(const std::string& arguments) {
   const nlohmann::json action = nlohmann::json::parse(arguments, nullptr, false);
@@ -75,12 +94,15 @@ bool has_sequence_jumps(Database& database) {
   return database.query_integer("PRAGMA user_version") >= 4;
 }
 
-// A history that starts with a jump has issued no cursor below it, except 0.
+// A cursor that a jump omits is of another history. That one has given the same sequences only to
+// the entries before the first jump, so the cursor skips nothing only there. If that jump starts the
+// history, the reader is told that it has handled some of the later entries.
 void check_cursor_origin(Database& database, std::uint64_t cursor) {
-  if (cursor == 0 || !has_sequence_jumps(database)) return;
-  const std::uint64_t first_cursor =
-      database.query_integer("SELECT sequence FROM sequence_jumps WHERE previous_sequence = 0");
-  if (cursor >= first_cursor) return;
+  if (!has_sequence_jumps(database)) return;
+  Statement omitting_jump = database.prepare(
+      "SELECT 1 FROM sequence_jumps WHERE sequence > ?1 AND previous_sequence < ?1 AND "
+      "(previous_sequence = 0 OR sequence > (SELECT min(sequence) FROM sequence_jumps))");
+  if (!omitting_jump.bind(cursor).step()) return;
   throw std::invalid_argument(fmt::format(
       "the cursor {} is from before the history was rebuilt; continue with after=0, and skip the "
       "entries whose id you have handled",
@@ -230,11 +252,12 @@ FeedPage HistoryReader::read_feed(const FeedQuery& query) const {
       "iif(?3 = '[]', NOT is_transfer, EXISTS (SELECT 1 FROM patterns WHERE name GLOB value)) AND "
       "(NOT ?5 OR audience IS NULL OR audience ->> 'radius_m' IS NOT NULL OR "
       "audience ->> 'channel' = '*') ORDER BY sequence LIMIT ?4");
-  rows.bind(query.after_sequence, page.next_after_sequence, make_name_patterns(query.names),
+  const std::string patterns = make_name_patterns(query.names);
+  rows.bind(query.after_sequence, page.next_after_sequence, patterns,
             query.limit, query.omits_private_text);
   std::size_t byte_count = 0;
   page.entries = read_entries(database, rows, [&](const Entry& entry) {
-    byte_count += entry.payload.size() + entry.arguments.size();
+    byte_count += count_text_bytes(entry);
     return byte_count < query.max_text_byte_count;
   });
   if (query.omits_private_text) {
@@ -243,7 +266,7 @@ FeedPage HistoryReader::read_feed(const FeedQuery& query) const {
   if (page.entries.size() == query.limit || byte_count >= query.max_text_byte_count) {
     page.next_after_sequence = page.entries.back().sequence;
   }
-  page.has_gap = has_gap_between(database, query.after_sequence, page.next_after_sequence);
+  page.has_gap = has_gap_between(database, query.after_sequence, page.next_after_sequence) || has_dropped_events(database, patterns, query.after_sequence, page.next_after_sequence);
   page.has_more = page.next_after_sequence < last_sequence;
   return page;
 }

@@ -33,7 +33,7 @@ struct FeedQuery {
   std::size_t limit = 100;
   // Omits the events for a character or a channel's members, and the arguments of every action.
   bool omits_private_text = false;
-  // The page ends with the entry at which the payloads and arguments reach this size.
+  // The page ends with the entry at which the payloads, arguments and contents reach this size.
   std::size_t max_text_byte_count = std::size_t{8} << 20U;
 };
 
@@ -41,7 +41,8 @@ struct FeedPage {
   std::vector<Entry> entries;
   std::uint64_t next_after_sequence = 0;  // Also advances over entries that are not selected.
   bool has_more = false;
-  bool has_gap = false;  // A Gap lies between the query's cursor and next_after_sequence.
+  // A Gap lies between the query's cursor and next_after_sequence, or dropped events of its names may.
+  bool has_gap = false;
 };
 
 struct SceneQuery {

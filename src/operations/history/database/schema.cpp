@@ -95,7 +95,7 @@ PRAGMA user_version = 4;
 )";
 
 // Earlier versions charged a transfer's contents to the event budget, which dropped their rows of
-// `participants`.
+// `participants`. They saved no sequence of a dropped event, which precedes its source's other ones.
 constexpr auto version_5_changes = R"(
 INSERT OR IGNORE INTO participants
   SELECT content.value ->> 0, sequence, time_us FROM entries, json_each(entries.contents) AS content
@@ -113,6 +113,13 @@ CREATE TABLE IF NOT EXISTS causes (
   id INTEGER PRIMARY KEY, object INTEGER NOT NULL, timer TEXT NOT NULL, player INTEGER NOT NULL,
   UNIQUE (object, timer));
 CREATE INDEX IF NOT EXISTS expiring_causes ON causes (id) WHERE timer IN ('message', 'creation');
+CREATE TABLE IF NOT EXISTS dropped_ranges (
+  source INTEGER PRIMARY KEY, first_sequence INTEGER NOT NULL, last_sequence INTEGER NOT NULL);
+CREATE INDEX IF NOT EXISTS dropped_ranges_by_end ON dropped_ranges (last_sequence);
+INSERT OR IGNORE INTO dropped_ranges
+  SELECT id, 1, coalesce(
+    (SELECT min(sequence) - 1 FROM event_costs WHERE source = id), (SELECT sequence FROM last_sequence))
+  FROM event_sources WHERE dropped_until_us IS NOT NULL AND name NOT GLOB 'transfer.*';
 PRAGMA user_version = 5;
 )";
 

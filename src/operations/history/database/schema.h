@@ -18,13 +18,15 @@
 //   first_deposit_sequence, last_sequence. Of the entries before version 4, they count no contents
 //   of bags, and no stash that had received only cash.
 // - stash_withdrawals: stash, sequence, time_us.
+// - dropped_ranges: source (of event_sources), and the first and last sequence of its dropped events.
 // - erased_characters: object, is_purged.
 //
 // The other tables have the service's cursors and counters.
 //
 // Another history of the same logs may number entries differently after a gap, or if it merges
 // several shards. So the sequences jump to the wall clock's microseconds at each gap and, with
-// several shards, at each start. A reader's cursor of a lost history then skips nothing.
+// several shards, at each start. A reader's cursor of a lost history then skips nothing, or
+// is refused: after the wall clock was set back, it is beyond the end or inside a later jump.
 #pragma once
 
 #include "operations/history/database/sqlite.h"

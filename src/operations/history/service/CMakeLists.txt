@@ -2,3 +2,5 @@ nimbara_add_library(history_service nimbara_assets nimbara_authority_apply nimba
   nimbara_game_actions nimbara_history_database nimbara_history_follower nimbara_http nimbara_log_store
   nimbara_monitoring nimbara_net nimbara_objects nimbara_protocol nimbara_storage CLI11::CLI11
   nlohmann_json::nlohmann_json OpenSSL::Crypto tomlplusplus::tomlplusplus)
+set_source_files_properties(webhook_client.cpp PROPERTIES
+  COMPILE_DEFINITIONS NIMBARA_VERSION="${PROJECT_VERSION}")

@@ -60,9 +60,33 @@ void EventBudget::charge_entry(const Entry& entry, std::uint64_t sequence,
                    fmt::format("[{}]", fmt::join(ids, ",")));
 }
 
-void EventBudget::mark_event_dropped(const Entry& event) {
+void EventBudget::mark_event_dropped(const Entry& event, std::uint64_t min_sequence) {
+  const std::int64_t source = charge_source(event, 0);
   database_->prepare("UPDATE event_sources SET dropped_until_us = ? WHERE id = ?")
-      .run(event.time_us, charge_source(event, 0));
+      .run(event.time_us, source);
+  if (marked_sources_.insert(source).second) add_dropped_range(source, min_sequence, min_sequence);
+}
+
+void EventBudget::extend_dropped_ranges(std::uint64_t sequence) {
+  for (const std::int64_t source : marked_sources_) {
+    database_->prepare("UPDATE dropped_ranges SET last_sequence = max(last_sequence, ?) WHERE source = ?")
+        .run(sequence, source);
+  }
+}
+
+void EventBudget::close_dropped_ranges(std::uint64_t sequence) {
+  extend_dropped_ranges(sequence);
+  marked_sources_.clear();
+}
+
+void EventBudget::add_dropped_range(std::int64_t source, std::uint64_t first_sequence,
+                                    std::uint64_t last_sequence) {
+  database_
+      ->prepare(
+          "INSERT INTO dropped_ranges VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET "
+          "first_sequence = min(first_sequence, excluded.first_sequence), "
+          "last_sequence = max(last_sequence, excluded.last_sequence)")
+      .run(source, first_sequence, last_sequence);
 }
 
 std::int64_t EventBudget::charge_source(const Entry& entry, std::size_t byte_count) {
@@ -107,16 +131,19 @@ void EventBudget::drop_events(std::int64_t source, std::int64_t byte_count) {
       "DELETE FROM participants WHERE sequence = ? AND object IN (SELECT value FROM json_each(?))");
   Statement delete_event = database_->prepare("DELETE FROM entries WHERE sequence = ?");
   std::int64_t freed_byte_count = 0;
+  std::int64_t first_sequence = 0;
   std::int64_t sequence = 0;
   std::int64_t time_us = 0;
   for (costs.bind(source); freed_byte_count < byte_count && costs.step();) {
     sequence = costs.get_integer(0);
+    if (first_sequence == 0) first_sequence = sequence;
     freed_byte_count += costs.get_integer(1);
     time_us = costs.get_integer(3);
     delete_participants.run(sequence, costs.get_bytes(2));
     delete_event.run(sequence);
   }
   costs.reset();
+  if (first_sequence != 0) add_dropped_range(source, first_sequence, sequence);
   database_->prepare("DELETE FROM event_costs WHERE source = ? AND sequence <= ?")
       .run(source, sequence);
   Statement update = database_->prepare(

@@ -26,7 +26,11 @@ class EventBudget {
   // Charges an event and its rows of `participants`. `entry` is no transfer.
   void charge_entry(const Entry& entry, std::uint64_t sequence,
                     std::span<const ObjectId> participants);
-  void mark_event_dropped(const Entry& event);
+  // For an event whose sequence is unknown: at least `min_sequence`, and below the next entry's.
+  void mark_event_dropped(const Entry& event, std::uint64_t min_sequence);
+  // The events that were marked since the last close may have any sequence up to `sequence`.
+  void extend_dropped_ranges(std::uint64_t sequence);
+  void close_dropped_ranges(std::uint64_t sequence);
   void drop_excess(const Retention& retention);
 
  private:
@@ -40,12 +44,14 @@ class EventBudget {
   void resize_source(const Statement& row, std::int64_t growth_byte_count);
   // Returns the id of the entry's source.
   [[nodiscard]] std::int64_t charge_source(const Entry& entry, std::size_t byte_count);
+  void add_dropped_range(std::int64_t source, std::uint64_t first_sequence, std::uint64_t last_sequence);
   // Drops the source's oldest events until `byte_count` is freed.
   void drop_events(std::int64_t source, std::int64_t byte_count);
 
   Database* database_;
   Statement charge_source_;
   Statement insert_cost_;
+  std::set<std::int64_t> marked_sources_;  // Since the last close_dropped_ranges.
   std::int64_t total_byte_count_ = 0;
   std::map<std::string, Group> groups_;  // By the name, a newline and the player's id.
   std::set<std::pair<std::int64_t, std::string>> groups_by_size_;

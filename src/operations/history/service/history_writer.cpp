@@ -61,6 +61,7 @@ void HistoryWriter::add_entry(const Entry& entry) {
   const auto get_column = [&]<typename Value>(Value Location::*member) {
     return entry.location ? std::optional<Value>(*entry.location.*member) : std::nullopt;
   };
+  budget_.close_dropped_ranges(last_sequence_);
   const std::uint64_t sequence = ++last_sequence_;
   insert_entry_.run(
       sequence, entry.shard, entry.log_id, entry.log_index, entry.ordinal, entry.time_us,
@@ -96,7 +97,7 @@ void HistoryWriter::add_entry(const Entry& entry) {
 
 void HistoryWriter::add_dropped_event(const Entry& event) {
   begin_transaction();
-  budget_.mark_event_dropped(event);
+  budget_.mark_event_dropped(event, last_sequence_ + 1);
 }
 
 void HistoryWriter::add_key(ObjectId object, const std::string& key, std::int64_t time_us) {
@@ -208,6 +209,10 @@ void HistoryWriter::add_sequence_jump(JumpCause cause, std::optional<std::int64_
       .run(last_sequence_, previous_sequence, cause == JumpCause::gap);
 }
 
+bool HistoryWriter::has_webhook(const std::string& name) {
+  return database_.prepare("SELECT 1 FROM webhooks WHERE name = ?").bind(name).step();
+}
+
 std::uint64_t HistoryWriter::register_webhook(const std::string& name) {
   begin_transaction();
   database_.prepare("INSERT OR IGNORE INTO webhooks VALUES (?, ?)").run(name, last_sequence_);
@@ -222,6 +227,7 @@ void HistoryWriter::set_webhook_cursor(const std::string& name, std::uint64_t se
 
 void HistoryWriter::commit(const std::map<ShardId, ShardCursor>& cursors) {
   begin_transaction();
+  budget_.extend_dropped_ranges(last_sequence_);
   database_.execute("DELETE FROM shards");
   Statement update = database_.prepare("INSERT INTO shards VALUES (?,?,?,?,?)");
   for (const auto& [shard, cursor] : cursors) {

@@ -56,6 +56,7 @@ class HistoryWriter {
   // With the time of a record, every history of the log makes the same jump.
   void add_sequence_jump(JumpCause cause, std::optional<std::int64_t> time_us = std::nullopt);
   [[nodiscard]] std::uint64_t get_last_sequence() const { return last_sequence_; }
+  [[nodiscard]] bool has_webhook(const std::string& name);
   // Returns the webhook's cursor; that of a new one starts after the latest entry.
   [[nodiscard]] std::uint64_t register_webhook(const std::string& name);
   void set_webhook_cursor(const std::string& name, std::uint64_t sequence);

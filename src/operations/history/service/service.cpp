@@ -105,9 +105,13 @@ class HistoryService::Implementation final : public FollowerProcess {
                   StreamStart::first_entry) {
     indexer_.enable_sequence_jumps();
     for (const WebhookOptions& webhook : options_.configuration.webhooks) {
+      // A release without starts may have sent any entry to a webhook that has a cursor.
+      webhook_starts_.add_webhook(webhook.name, indexer_.get_writer().has_webhook(webhook.name)
+                                                    ? 0
+                                                    : to_time_us(host_.get_wall_time()));
       const std::uint64_t sequence = indexer_.get_writer().register_webhook(webhook.name);
       saved_sequences_[webhook.name] = sequence;
-      webhooks_.emplace_back(webhook, reader_, sequence);
+      webhooks_.emplace_back(webhook, reader_, sequence, webhook_starts_.get_start(webhook.name));
     }
     indexer_.get_writer().apply_erasures(history::read_erasure_list(options_.erasure_file));
     indexer_.commit();
@@ -148,6 +152,7 @@ class HistoryService::Implementation final : public FollowerProcess {
 
   Instant poll() override {
     if (purge_ && purge_->task.wait_for(0s) == std::future_status::ready) finish_purge();
+    update_webhook_starts();
     std::unique_lock lock(mutex_);
     const Instant deadline = std::min({follower_.poll(), poll_present_state()});
     if (purge_) return std::min(deadline, host_.get_time() + purge_poll_interval);
@@ -222,6 +227,15 @@ class HistoryService::Implementation final : public FollowerProcess {
     if (registered_shards_.insert(shard).second || is_due) {
       follower_.move_cursor(shard, log_reader_name,
                             std::max(indexer_.get_checkpoint_index(shard), LogIndex{1}));
+    }
+  }
+
+  void update_webhook_starts() {
+    for (ShardId shard{}; to_number(shard) < follower_.get_shard_count();
+         shard = get_successor(shard)) {
+      if (!webhook_starts_.record_index(shard, follower_.get_initial_replica_index(shard))) continue;
+      for (WebhookSender& webhook : webhooks_)
+        webhook.set_start(webhook_starts_.get_start(webhook.get_status().name));
     }
   }
 
@@ -346,6 +360,7 @@ class HistoryService::Implementation final : public FollowerProcess {
   std::vector<Entry> unrecorded_outcomes_;
   ErasureProgress erasure_progress_;  // As of the last commit.
   std::set<ShardId> registered_shards_;
+  WebhookStarts webhook_starts_{options_.webhook_start_file};
   std::deque<WebhookSender> webhooks_;
   std::map<std::string, std::uint64_t> saved_sequences_;  // By webhook.
   std::optional<Purge> purge_;

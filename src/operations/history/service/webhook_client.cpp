@@ -7,6 +7,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
+#include <regex>
 
 #include "operations/history/database/entry.h"
 
@@ -17,6 +18,8 @@ constexpr long request_timeout_ms = 15'000;
 constexpr curl_off_t max_retry_after_s = 3'600;
 constexpr std::size_t max_response_prefix_byte_count = 4'096;
 constexpr std::size_t max_error_text_byte_count = 500;
+// The form that Discord requires: "DiscordBot (URL, VERSION)".
+constexpr auto discord_user_agent = "DiscordBot (nimbara, " NIMBARA_VERSION ")";
 
 // The result has no part if `text` is malformed.
 CurlPointer<CURLU> parse_url(const std::string& text) {
@@ -34,6 +37,21 @@ std::string get_url_part(const CurlPointer<CURLU>& url, CURLUPart part) {
   std::string text = characters;
   load_curl().free(characters);
   return text;
+}
+
+// A path without a version gets version 6. Before version 8, Retry-After is in milliseconds.
+void select_discord_version(const CurlPointer<CURLU>& url) {
+  const std::string path = std::regex_replace(get_url_part(url, CURLUPART_PATH),
+                                              std::regex("^/api(/v[0-7])?/webhooks/"), "/api/v10/webhooks/");
+  load_curl().url_set(url.get(), CURLUPART_PATH, path.c_str(), 0);
+}
+
+WebhookStatusError::Cause classify_status(WebhookFormat format, long status_code, bool has_retry_after) {
+  using enum WebhookStatusError::Cause;
+  if (status_code == 413) return has_retry_after ? other : body;  // RFC 9110, section 15.5.14.
+  if (format != WebhookFormat::discord) return other;
+  if (status_code == 400) return body;
+  return status_code == 401 || status_code == 404 ? url : other;
 }
 
 std::string make_signature_header(std::string_view secret, std::string_view body) {
@@ -77,15 +95,18 @@ WebhookFormat get_default_format(const std::string& url) {
 WebhookClient::WebhookClient(const WebhookOptions& options, std::stop_token stop)
     : url_(parse_url(options.url)),
       handle_(make_curl_handle(options.authority_file)),
+      format_(options.format),
       secret_(options.secret),
       stop_(std::move(stop)) {
-  // Without this parameter, Discord acknowledges a message before it has saved it.
-  if (options.format == WebhookFormat::discord) {
+  const bool is_discord = format_ == WebhookFormat::discord;
+  if (is_discord) {
+    select_discord_version(url_);
+    // Without this parameter, Discord acknowledges a message before it has saved it.
     load_curl().url_set(url_.get(), CURLUPART_QUERY, "wait=true", CURLU_APPENDQUERY);
   }
   CURL* handle = handle_.get();
   load_curl().easy_setopt(handle, CURLOPT_CURLU, url_.get());
-  load_curl().easy_setopt(handle, CURLOPT_USERAGENT, "nimbara");
+  load_curl().easy_setopt(handle, CURLOPT_USERAGENT, is_discord ? discord_user_agent : "nimbara");
   load_curl().easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   load_curl().easy_setopt(handle, CURLOPT_TIMEOUT_MS, request_timeout_ms);
   load_curl().easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_response);
@@ -126,7 +147,7 @@ WebhookStatusError WebhookClient::make_status_error(long status_code) const {
   if (!text.empty()) message += ": " + format_json(text.substr(0, max_error_text_byte_count));
   curl_off_t retry_after_s = 0;
   load_curl().easy_getinfo(handle_.get(), CURLINFO_RETRY_AFTER, &retry_after_s);
-  return {message, 1s * std::clamp<curl_off_t>(retry_after_s, 0, max_retry_after_s)};
+  return {message, classify_status(format_, status_code, retry_after_s > 0), 1s * std::clamp<curl_off_t>(retry_after_s, 0, max_retry_after_s)};
 }
 
 }  // namespace nimbara::history

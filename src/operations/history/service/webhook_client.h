@@ -16,13 +16,21 @@ void check_webhook_url(const std::string& url);
 // The receiver has answered with a status other than 2xx.
 class WebhookStatusError : public std::runtime_error {
  public:
-  WebhookStatusError(const std::string& message, Duration retry_delay)
-      : std::runtime_error(message), retry_delay_(retry_delay) {}
+  enum class Cause : std::uint8_t {
+    other,
+    body,  // The receiver would refuse the same body again.
+    url    // Discord forbids further requests to the URL.
+  };
 
+  WebhookStatusError(const std::string& message, Cause cause, Duration retry_delay)
+      : std::runtime_error(message), cause_(cause), retry_delay_(retry_delay) {}
+
+  [[nodiscard]] Cause get_cause() const { return cause_; }
   // From the Retry-After header; zero without one.
   [[nodiscard]] Duration get_retry_delay() const { return retry_delay_; }
 
  private:
+  Cause cause_;
   Duration retry_delay_;
 };
 
@@ -42,6 +50,7 @@ class WebhookClient {
 
   CurlPointer<CURLU> url_;
   CurlPointer<CURL> handle_;
+  WebhookFormat format_;
   std::string secret_;
   std::stop_token stop_;
   std::string response_prefix_;

@@ -8,6 +8,7 @@
 
 #include "operations/history/database/queries.h"
 #include "operations/history/service/configuration.h"
+#include "operations/history/service/webhook_starts.h"
 
 namespace nimbara::history {
 
@@ -17,16 +18,20 @@ struct WebhookStatus {
   std::string last_error;                // Empty unless the latest attempt failed.
 };
 
-// Has one request in flight, on a thread of its own, and repeats it until the status is 2xx.
+// Has one request in flight, on a thread of its own, and repeats it until the status is 2xx. It
+// reduces a body that the receiver refuses for its size or content.
 class WebhookSender {
  public:
-  WebhookSender(WebhookOptions options, HistoryReader reader, std::uint64_t delivered_sequence);
+  WebhookSender(WebhookOptions options, HistoryReader reader, std::uint64_t delivered_sequence, WebhookStart start);
 
-  // These are thread-safe.
+  // These are thread-safe. Call set_start before the commit of the entries that it concerns.
+  void set_start(const WebhookStart& start);
   void notify_commit();
   [[nodiscard]] WebhookStatus get_status() const;
 
  private:
+  // Returns the page after `cursor`, without the entries that precede the start.
+  [[nodiscard]] FeedPage read_page(std::uint64_t cursor, std::size_t limit) const;
   void run_deliveries(const std::stop_token& stop);
 
   WebhookOptions options_;
@@ -34,6 +39,7 @@ class WebhookSender {
   mutable std::mutex mutex_;
   std::condition_variable_any condition_;
   WebhookStatus status_;
+  WebhookStart start_;
   bool has_unread_entries_ = true;
   std::jthread thread_;
 };

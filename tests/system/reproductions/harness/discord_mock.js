@@ -5,9 +5,9 @@ import http from "node:http";
 import { json } from "node:stream/consumers";
 import { Cluster } from "./index.js";
 
-// `handleRequest(request, response)` gets { url, body }. `path` is the path of the webhook's URL.
+// `handleRequest(request, response)` gets { url, headers, body }. `path` is the path of the webhook's URL.
 export async function startDiscordCluster(path, handleRequest) {
-  const server = http.createServer(async (request, response) => handleRequest({ url: request.url, body: await json(request) }, response));
+  const server = http.createServer(async (request, response) => handleRequest({ url: request.url, headers: request.headers, body: await json(request) }, response));
   await once(server.listen(0, "127.0.0.1"), "listening");
   return Cluster.start({
     hasConsole: true,

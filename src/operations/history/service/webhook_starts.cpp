@@ -1,0 +1,54 @@
+#include "operations/history/service/webhook_starts.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "net/files.h"
+#include "storage/files.h"
+#include "storage/posix_file_system.h"
+
+namespace nimbara::history {
+
+bool WebhookStart::follows_entry(const Entry& entry) const {
+  return entry.time_us < time_us && to_number(entry.shard) < indexes.size() &&
+         entry.log_index <= indexes[to_number(entry.shard)];
+}
+
+WebhookStarts::WebhookStarts(std::filesystem::path file) : file_(std::move(file)) {
+  if (!std::filesystem::exists(file_)) return;
+  try {
+    for (const nlohmann::json& start : nlohmann::json::parse(net::read_file(file_)))
+      starts_[start.at("name")] = {start.at("time_us"), start.at("indexes")};
+  } catch (const nlohmann::json::exception& error) {
+    throw std::runtime_error(
+        fmt::format("{} is damaged, and may be deleted: {}", file_.string(), error.what()));
+  }
+}
+
+void WebhookStarts::add_webhook(const std::string& name, std::int64_t time_us) {
+  if (starts_.try_emplace(name, WebhookStart{time_us}).second) write_file();
+}
+
+bool WebhookStarts::record_index(ShardId shard, LogIndex index) {
+  bool has_changed = false;
+  for (auto& [name, start] : starts_) {
+    if (to_number(shard) >= start.indexes.size()) start.indexes.resize(to_number(shard) + 1);
+    LogIndex& saved_index = start.indexes[to_number(shard)];
+    if (saved_index != LogIndex{} || index == LogIndex{}) continue;
+    saved_index = index;
+    has_changed = true;
+  }
+  if (has_changed) write_file();
+  return has_changed;
+}
+
+void WebhookStarts::write_file() const {
+  nlohmann::json starts = nlohmann::json::array();
+  for (const auto& [name, start] : starts_)
+    starts.push_back({{"name", name}, {"time_us", start.time_us}, {"indexes", start.indexes}});
+  storage::PosixFileSystem file_system;
+  storage::write_file_atomically(file_system, file_, format_json(starts) + "\n");
+}
+
+}  // namespace nimbara::history

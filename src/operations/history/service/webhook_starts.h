@@ -1,0 +1,48 @@
+// The point at which each webhook's name was first configured. Its file is outside the history
+// directory, so a rebuilt history omits neither more nor fewer entries than the former one.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <vector>
+
+#include "operations/history/database/entry.h"
+
+namespace nimbara::history {
+
+struct WebhookStart {
+  std::int64_t time_us = 0;  // The console's wall time; 0 if no entry precedes the start.
+  // By shard, the first index that a replica has reported since then; 0 until one has.
+  std::vector<LogIndex> indexes;
+
+  // Both must agree, because the clocks may differ, and a replica may answer late.
+  [[nodiscard]] bool follows_entry(const Entry& entry) const;
+};
+
+// Each change is durable when its method returns.
+class WebhookStarts {
+ public:
+  // Throws std::runtime_error if `file` exists and is malformed.
+  explicit WebhookStarts(std::filesystem::path file);
+
+  // Has no effect if `name` has a start.
+  void add_webhook(const std::string& name, std::int64_t time_us);
+  // Sets the index of `shard` in each start that lacks it. Returns whether any did.
+  [[nodiscard]] bool record_index(ShardId shard, LogIndex index);
+  [[nodiscard]] const WebhookStart& get_start(const std::string& name) const {
+    return starts_.at(name);
+  }
+
+ private:
+  void write_file() const;
+
+  std::filesystem::path file_;
+  std::map<std::string, WebhookStart> starts_;
+};
+
+[[nodiscard]] inline std::filesystem::path get_webhook_start_file(
+    const std::filesystem::path& cluster_directory) {
+  return cluster_directory / "webhook_starts.json";
+}
+
+}  // namespace nimbara::history
