@@ -50,7 +50,7 @@ void run_export(const ExportArguments& arguments) {
     throw std::runtime_error(output.string() + " exists already; nothing was changed");
   const ScratchDirectory scratch(output);
   const backup::BackupOptions options{
-      .replica_addresses = get_first_shard_addresses(arguments.cluster),
+      .replica_addresses = find_shard_addresses(arguments.cluster, arguments.timeout_s).at(0),
       .credentials = load_credentials(arguments.cluster),
       .output = scratch.get_path() / "city.backup",
       .timeout = from_seconds(arguments.timeout_s)};

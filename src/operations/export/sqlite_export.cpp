@@ -11,6 +11,7 @@
 #include "operations/history/database/sqlite.h"
 #include "operations/history/database/value_json.h"
 #include "protocol/codec/accounts.h"
+#include "protocol/codec/field_values.h"
 #include "protocol/codec/user_rows.h"
 
 namespace nimbara::data_export {
@@ -71,38 +72,84 @@ std::string make_identifier(std::string name, std::set<std::string>& used_names)
   return fmt::format("\"{}\"", boost::replace_all_copy(name, "\"", "\"\""));
 }
 
-// Returns the statement that inserts a row.
-history::Statement create_field_table(history::Database& database, const std::string& table,
-                                      const proto::TypeDefinition& type) {
+using FieldValues = std::map<std::string, proto::Value>;
+
+// Returns the saved values that no field of `type` can hold, if the object is of an older version.
+FieldValues list_unmigrated_values(const proto::TypeDefinition& type, const proto::ObjectData& data) {
+  FieldValues values;
+  if (data.state_version() >= type.version()) return values;
+  const proto::ServerState server = game::get_server_state(data);
+  const proto::ControllerState controller = game::get_controller_state(data);
+  const proto::PublicState visible = game::get_public_state(data);
+  std::set<std::string> valid_names;
+  for (const auto* fields : {&server.fields(), &controller.fields(), &visible.fields(), &server.undeclared_fields()}) {
+    for (const proto::Field& saved : *fields) {
+      const auto field = std::ranges::find(type.fields(), saved.name(), &proto::FieldDefinition::name);
+      proto::Value converted = saved.value();
+      if (field != type.fields().end() && convert_to_field_type(*field, converted)) {
+        valid_names.insert(saved.name());
+      } else {
+        values.emplace(saved.name(), saved.value());
+      }
+    }
+  }
+  for (const std::string& name : valid_names) values.erase(name);
+  return values;
+}
+
+// Returns the names of those values, by type.
+std::map<const proto::TypeDefinition*, std::set<std::string>> list_unmigrated_names(
+    const CitySnapshot& city, const game::Content& content) {
+  std::map<const proto::TypeDefinition*, std::set<std::string>> names;
+  city.visit_objects([&](const Object& object, const CitySnapshot::Location&) {
+    const proto::TypeDefinition* type = content.find_type(read_type_name(*object.data));
+    if (type == nullptr) return;
+    for (const auto& [name, value] : list_unmigrated_values(*type, *object.data)) names[type].insert(name);
+  });
+  return names;
+}
+
+struct FieldTable {
+  history::Statement insert;
+  std::vector<std::string> former_names;  // The columns after those of the type's fields.
+};
+
+// The columns of `unmigrated_names` have no type, so that SQLite converts none of their values.
+FieldTable create_field_table(history::Database& database, const std::string& table,
+                              const proto::TypeDefinition& type, std::set<std::string> unmigrated_names) {
   // By the numbers of FieldDefinition::Type.
   constexpr std::array column_types{"INTEGER", "INTEGER", "REAL", "TEXT", "INTEGER", "TEXT"};
   std::set<std::string> column_names{"id"};
   std::string columns = "id INTEGER PRIMARY KEY";
   std::string parameters = "?";
-  for (const proto::FieldDefinition& field : type.fields()) {
-    columns += fmt::format(", {} {}", make_identifier(field.name(), column_names),
-                           column_types.at(field.type()));
+  const auto add_column = [&](const std::string& name, const char* column_type) {
+    columns += fmt::format(", {} {}", make_identifier(name, column_names), column_type);
     parameters += ",?";
-  }
+  };
+  for (const proto::FieldDefinition& field : type.fields())
+    add_column(field.name(), unmigrated_names.erase(field.name()) != 0 ? "" : column_types.at(field.type()));
+  for (const std::string& name : unmigrated_names) add_column(name, "");
   database.execute(fmt::format("CREATE TABLE {} ({})", table, columns));
-  return database.prepare(fmt::format("INSERT INTO {} VALUES ({})", table, parameters));
+  return {database.prepare(fmt::format("INSERT INTO {} VALUES ({})", table, parameters)),
+          {unmigrated_names.begin(), unmigrated_names.end()}};
 }
 
 class ObjectWriter {
  public:
-  ObjectWriter(history::Database& database, const game::Content& content, const UserTable& users)
+  ObjectWriter(history::Database& database, const game::Content& content, const CitySnapshot& city)
       : content_(content),
-        users_(users),
+        users_(city.get_shards().front().metadata.users),
         insert_object_(
             database.prepare("INSERT INTO objects VALUES (?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)")),
         insert_character_(database.prepare("INSERT INTO characters VALUES (?,?,?,?,?,?,?,?,?)")),
         insert_link_(database.prepare("INSERT INTO links VALUES (?,?)")) {
     std::set<std::string> table_names;
+    auto unmigrated_names = list_unmigrated_names(city, content);
     for (const proto::TypeDefinition& type : content.get_message().types()) {
-      if (type.fields().empty()) continue;
-      field_inserts_.emplace(
+      if (type.fields().empty() && !unmigrated_names.contains(&type)) continue;
+      field_tables_.emplace(
           &type, create_field_table(database, make_identifier("fields_" + type.name(), table_names),
-                                    type));
+type, unmigrated_names[&type]));
     }
   }
 
@@ -124,15 +171,26 @@ class ObjectWriter {
                        if_positioned(object.pose.heading * 360.0 / 65'536));
     for (const std::uint64_t link : data.links()) insert_link_.run(object.id, link);
     if (is_character) write_character(object);
-    const auto fields = field_inserts_.find(content_.find_type(type_name));
-    if (fields == field_inserts_.end()) return;
-    history::Statement& insert = fields->second.bind(object.id);
-    for (int position = 1; const proto::FieldDefinition& field : fields->first->fields())
-      bind_field_value(insert, ++position, read_saved_field(data, field));
-    std::ignore = insert.step();
+    const auto table = field_tables_.find(content_.find_type(type_name));
+    if (table != field_tables_.end()) write_fields(object, *table->first, table->second);
   }
 
  private:
+  static void write_fields(const Object& object, const proto::TypeDefinition& type, FieldTable& table) {
+    const FieldValues unmigrated_values = list_unmigrated_values(type, *object.data);
+    history::Statement& insert = table.insert.bind(object.id);
+    int position = 1;
+    for (const proto::FieldDefinition& field : type.fields()) {
+      const auto saved = unmigrated_values.find(field.name());
+      bind_field_value(insert, ++position, saved != unmigrated_values.end() ? saved->second : read_saved_field(*object.data, field));
+    }
+    for (const std::string& name : table.former_names) {
+      ++position;
+      if (unmigrated_values.contains(name)) bind_field_value(insert, position, unmigrated_values.at(name));
+    }
+    std::ignore = insert.step();
+  }
+
   void write_character(const Object& character) {
     const AccountKey key =
         parse_account_key(character.data->unique_key()).value_or(AccountKey{{}, 0});
@@ -152,7 +210,7 @@ class ObjectWriter {
   history::Statement insert_object_;
   history::Statement insert_character_;
   history::Statement insert_link_;
-  std::map<const proto::TypeDefinition*, history::Statement> field_inserts_;
+  std::map<const proto::TypeDefinition*, FieldTable> field_tables_;
 };
 
 void write_metadata(history::Database& database, const CitySnapshot& city,
@@ -186,7 +244,7 @@ std::size_t write_database(const CitySnapshot& city, const std::filesystem::path
     insert_message.run(message.id(), to_nullable(message.sender()), to_nullable(message.target()),
                        message.amount(), message.is_returned());
   }
-  ObjectWriter writer(database, content, city.get_shards().front().metadata.users);
+  ObjectWriter writer(database, content, city);
   std::size_t object_count = 0;
   city.visit_objects([&](const Object& object, const CitySnapshot::Location& location) {
     writer.write_object(object, location);
