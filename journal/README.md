@@ -159,6 +159,7 @@ The [manual](../docs) describes the present.
 - [The console: one API, bearer tokens, and state from the history's copy](console.md)
 - [Idempotency keys across a crash of the console](idempotency-keys.md)
 - [The history index](history-index.md)
+- [A provisional history while a district is down](provisional-history.md)
 - [Bounding the history](history-size.md)
 - [Returning goods](returning-goods.md)
 - [Staff confirm a return, and the history states only facts](confirmed-returns.md)

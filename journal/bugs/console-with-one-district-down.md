@@ -8,8 +8,8 @@
   Objects and outcomes come from the copy, and each answer needs only its own shard.
 - **Rejected.** Recording entries out of order: a return would trace the wrong units. Starting the copy from a captured
   state: it misses the outcomes before the capture.
-- **Still open.** The history, webhooks and returns by transfer still wait for the stopped shard, since their order
-  needs its last records.
+- **Later.** Queries of the history got a [provisional copy](../provisional-history.md). Webhooks and returns by transfer
+  wait for the stopped shard, since their order needs its last records.
 - **Tests.** `tests/system/reproductions/fixed/console/console_stalls_with_one_district.js`.
 - **Cost.** Twice the state's memory during such an outage.
 - **Corrected after an independent model tester's attempt.** The copy was dropped up to 256 entries early, so state went

@@ -10,6 +10,7 @@
 #include "cli/termination_signals.h"
 #include "cli/text_table.h"
 #include "monitoring/metrics_server.h"
+#include "operations/history/service/provisional_history.h"
 #include "operations/history/database/time_text.h"
 #include "operations/history/service/service.h"
 #include "protocol/codec/accounts.h"
@@ -77,7 +78,7 @@ std::string format_entry_table(const std::vector<Entry>& entries) {
         {format_time(entry.time_us), entry.name, describe_holder(entry.source, entry.source_root),
          describe_holder(entry.destination, entry.destination_root),
          describe_location(entry.location), describe_party(entry.actor), describe_cause(entry),
-         std::to_string(entry.sequence), describe_contents(entry)});
+         entry.is_provisional ? "-" : std::to_string(entry.sequence), describe_contents(entry)});
   }
   return format_rows(rows);
 }
@@ -147,17 +148,19 @@ void run_console(const ConsoleArguments& arguments) {
 void run_history(const HistoryArguments& arguments) {
   const history::HistoryReader reader(
       history::get_database_file(history::get_history_directory(arguments.directory)));
-  const std::optional<ObjectId> object = reader.resolve_object(arguments.object);
+  std::optional<ObjectId> object = reader.resolve_object(arguments.object);
+  if (!object) object = history::resolve_provisional_object(reader, arguments.object);
   if (!object) {
     throw std::runtime_error(fmt::format("the history has no account or unique key \"{}\"",
                                          make_printable(arguments.object)));
   }
   require_single_character(reader, arguments.object, *object);
   const std::vector<history::ShardProgress> shards = reader.read_progress();
-  std::vector<Entry> entries = reader.read_object_history(
+  auto [entries, provisional_entries] = history::read_present_history(reader,
       {.object = *object, .since_us = arguments.since_us, .limit = arguments.limit + 1});
   const bool has_more = entries.size() > arguments.limit;
   if (has_more) entries.erase(entries.begin());
+  if (provisional_entries.size() > arguments.limit) provisional_entries.erase(provisional_entries.begin());
   std::vector<history::Gap> gaps = reader.read_gaps();
   std::erase_if(gaps, [&](const history::Gap& gap) { return gap.end_us < arguments.since_us; });
   const std::vector<history::DroppedEvents> dropped_events = reader.read_dropped_events(*object);
@@ -167,6 +170,7 @@ void run_history(const HistoryArguments& arguments) {
                           {"has_more", has_more},
                           {"gaps", gaps}};
     if (!dropped_events.empty()) result["dropped_events"] = dropped_events;
+    if (!provisional_entries.empty()) result["provisional_entries"] = provisional_entries;
     std::cout << history::format_json(result) << '\n';
     return;
   }
@@ -178,6 +182,10 @@ void run_history(const HistoryArguments& arguments) {
                              make_printable(name), format_time(until_us));
   }
   print_history_notes(shards, gaps);
+  if (provisional_entries.empty()) return;
+  std::cout << "\nThe history waits for a stopped shard, whose last entries may be missing. "
+               "The latest entries since then:\n"
+            << format_entry_table(provisional_entries) << '\n';
 }
 
 }  // namespace nimbara::cli

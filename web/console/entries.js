@@ -57,7 +57,7 @@ export function createEntryTable(entries, objectId) {
     createElement("span.muted", entry.arguments?.script?.name ?? entry.action),
     hasScene(entry) && createElement("a.scene", { href: makeReplayRoute(entry.position, entry.time_us / 1000, entry.actor?.id), title: "Replay this scene" },
       `▶ ${formatPosition(entry.position)}`),
-    createReturnButtons(entry, objectId),
+    "sequence" in entry && createReturnButtons(entry, objectId),
   ]), "No entries.");
 }
 

@@ -110,10 +110,11 @@ export function showObjectPage(main, { id }, signal) {
   });
 
   const cursors = []; // The `before` of each older page that is open.
-  const showHistory = bindContent(history, ({ entries, has_more, gaps, dropped_events }) => [
+  const showHistory = bindContent(history, ({ entries, provisional_entries = [], has_more, gaps, dropped_events }) => [
     createGapWarning(gaps),
     createDroppedEventWarning(dropped_events),
-    createEntryTable(entries.toReversed(), id),
+    provisional_entries.length > 0 && createElement("p.warning", "A district is down, and its last entries may be missing."),
+    createEntryTable([...entries, ...provisional_entries].toReversed(), id),
     createElement("div.buttons",
       cursors.length > 0 && createButton("Newer", () => (cursors.pop(), updateHistory())),
       has_more && createButton("Older", () => (cursors.push(entries[0].sequence), updateHistory()))),

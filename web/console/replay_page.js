@@ -114,7 +114,8 @@ export async function showReplayPage(main, { focus = "", ...values }, signal) {
 
   function showScene(newScene) {
     const isFocused = ({ actor, source_root, destination_root }) => [actor, source_root, destination_root].some((party) => party?.id === focus);
-    scene = { ...newScene, entries: newScene.entries.filter((entry) => hasScene(entry) && (!filter.checked || isFocused(entry))) };
+    const allEntries = [...newScene.entries, ...(newScene.provisional_entries ?? [])].sort((first, second) => first.time_us - second.time_us);
+    scene = { ...newScene, entries: allEntries.filter((entry) => hasScene(entry) && (!filter.checked || isFocused(entry))) };
     filter.onchange = () => showScene(newScene);
     const objectCount = new Set(scene.tracks.map(({ object }) => object.id)).size;
     setChildren(summary, createGapWarning(scene.gaps), createElement("h2",

@@ -75,14 +75,14 @@ HttpResponse search_objects(Backend& backend, const ApiRequest& request) {
       ids.push_back(character.id);
     }
   }
-  std::ranges::copy(backend.city.list_roots_of_type(text, limit), std::back_inserter(ids));
+  std::ranges::copy(backend.city.list_objects_of_type(text, limit), std::back_inserter(ids));
   json objects = json::array();
   std::set<ObjectId> listed_ids;
   const history::ServiceStatus status = backend.history.get_status();
   for (const ObjectId id : ids) {
     if (objects.size() == limit || !listed_ids.insert(id).second) continue;
     if (const auto state = backend.history.find_object(id)) {
-      objects.push_back(summarize_object(state->object));
+      objects.push_back(summarize_object(backend.city.add_user_state(state->object)));
       // Without the city, a search still leads to a history.
       if (status.shards.at(to_number(state->shard)).present_age >= history::max_state_age) {
         objects.back().erase("position");
@@ -98,7 +98,7 @@ HttpResponse summarize_objects(Backend& backend, const ApiRequest& request) {
     std::uint64_t id = 0;
     std::from_chars(text.data(), text.data() + text.size(), id);
     if (const auto state = id == 0 ? std::nullopt : backend.history.find_object(ObjectId{id})) {
-      objects.push_back(summarize_object(state->object));
+      objects.push_back(summarize_object(backend.city.add_user_state(state->object)));
     }
   }
   return make_json_response({{"objects", objects}});

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "game/actions/health.h"
+#include "game/actions/users.h"
 #include "game/transaction/objects.h"
 #include "index/saved_fields.h"
 #include "operations/console/api_error.h"
@@ -90,7 +91,7 @@ json describe_character(const proto::Object& character) {
   return description;
 }
 
-void append_roots_of_type(const AuthorityState& state, const proto::TypeDefinition& type,
+void append_objects_of_type(const AuthorityState& state, const proto::TypeDefinition& type,
                           std::size_t limit, std::vector<ObjectId>& ids) {
   for (const auto& [encoding, index] : state.indexes.get_indexes()) {
     if (index.schema.type_name() != type.name() || !index.is_complete) continue;
@@ -101,7 +102,7 @@ void append_roots_of_type(const AuthorityState& state, const proto::TypeDefiniti
                                  });
   }
   const auto examine_object = [&](const Object& object) {
-    if (ids.size() < limit && object.id != ObjectId{} && object.is_root() &&
+    if (ids.size() < limit && object.id != ObjectId{} &&
         read_type_name(*object.data) == type.name())
       ids.push_back(object.id);
   };
@@ -346,7 +347,12 @@ std::vector<Object> CityReader::select_objects(
       id = get_successor(id);
     }
     for (const proto::SealedGroup* group : state.list_groups_in_transit()) {
-      for (const proto::Object& object : group->objects()) consider_object(from_proto(object));
+      for (const proto::Object& object : group->objects()) {
+        // A stopped shard may still have an older copy, which the group replaces.
+        if (state.locate_object(ObjectId{object.id()}))
+          std::erase_if(objects, [&](const Object& copy) { return to_number(copy.id) == object.id(); });
+        consider_object(from_proto(object));
+      }
     }
   });
   return objects;
@@ -366,7 +372,7 @@ std::vector<Object> CityReader::list_nearby_objects(const Pose& center, double r
   });
 }
 
-std::vector<ObjectId> CityReader::list_roots_of_type(const std::string& text,
+std::vector<ObjectId> CityReader::list_objects_of_type(const std::string& text,
                                                      std::size_t limit) const {
   std::vector<ObjectId> ids;
   service_->read_present_state([&](const history::CityState& state) {
@@ -375,7 +381,7 @@ std::vector<ObjectId> CityReader::list_roots_of_type(const std::string& text,
     for (const proto::TypeDefinition& type : content.get_message().types()) {
       if (!boost::iequals(type.name(), text)) continue;
       for (const history::CityState::Shard& shard : state.get_shards())
-        append_roots_of_type(shard.authority.get_state(), type, limit, ids);
+        append_objects_of_type(shard.authority.get_state(), type, limit, ids);
     }
   });
   return ids;
@@ -399,6 +405,10 @@ json summarize_object(const proto::Object& object) {
   }
   if (!state.name().empty()) summary["name"] = state.name();
   if (!state.type_name().empty()) summary["type"] = state.type_name();
+  if (object.data().kind() == proto::KIND_PLAYER_CHARACTER &&
+      game::is_deleted(game::get_controller_state(object.data()).user())) {
+    summary["status"] = "deleted";
+  }
   if (object.has_pose()) summary["position"] = convert_pose(object.pose());
   return summary;
 }

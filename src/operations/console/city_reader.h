@@ -56,9 +56,9 @@ class CityReader {
   [[nodiscard]] std::vector<Object> list_online_players() const;
   // Returns the visible roots within `radius_m` of `center`.
   [[nodiscard]] std::vector<Object> list_nearby_objects(const Pose& center, double radius_m) const;
-  // Returns up to `limit` roots of the type whose name is `text` in any letter case: those in its
+  // Returns up to `limit` objects of the type whose name is `text` in any letter case: those in its
   // first index, or without one those that a bounded scan finds.
-  [[nodiscard]] std::vector<ObjectId> list_roots_of_type(const std::string& text,
+  [[nodiscard]] std::vector<ObjectId> list_objects_of_type(const std::string& text,
                                                          std::size_t limit) const;
   // Requires that the history has caught up in every shard.
   void require_current_state() const;

@@ -1,5 +1,6 @@
 // The endpoints that read the past.
 #include "operations/console/endpoint.h"
+#include "operations/history/service/provisional_history.h"
 #include "operations/history/database/time_text.h"
 
 namespace nimbara::console {
@@ -25,14 +26,17 @@ HttpResponse read_history(Backend& backend, const ApiRequest& request) {
   query.before_sequence = request.arguments.value("before", query.before_sequence);
   query.includes_stash_withdrawals = request.arguments["with_stashes"];
   if (request.arguments.contains("since")) query.since_us = parse_time_argument(request, "since");
-  std::vector<history::Entry> entries = reader.read_object_history(query);
+  auto [entries, provisional_entries] = history::read_present_history(reader, query);
   const bool has_more = entries.size() > limit;
   if (has_more) entries.erase(entries.begin());
-  return make_json_response({{"object", std::to_string(to_number(query.object))},
+  json body{{"object", std::to_string(to_number(query.object))},
                              {"entries", entries},
                              {"has_more", has_more},
                              {"gaps", reader.read_gaps()},
-                             {"dropped_events", reader.read_dropped_events(query.object)}});
+                             {"dropped_events", reader.read_dropped_events(query.object)}};
+  if (provisional_entries.size() > limit) provisional_entries.erase(provisional_entries.begin());
+  if (!provisional_entries.empty()) body["provisional_entries"] = provisional_entries;
+  return make_json_response(body);
 }
 
 HttpResponse read_events(Backend& backend, const ApiRequest& request) {
@@ -62,7 +66,7 @@ HttpResponse read_scene(Backend& backend, const ApiRequest& request) {
       arguments["radius"],
       start_us,
       start_us + to_microseconds(from_seconds(arguments["seconds"]))};
-  json scene = backend.history.get_reader().read_scene(query);
+  json scene = history::read_present_scene(backend.history.get_reader(), query);
   for (json& track : scene["tracks"]) track["kind"] = get_kind_name(track["kind"]);
   scene.update({{"start_us", query.start_us}, {"end_us", query.end_us}});
   return make_json_response(scene);

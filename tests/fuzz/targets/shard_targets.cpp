@@ -95,8 +95,7 @@ void check_groups(const ObjectStore& store) {
 // Applies the record as the history service does.
 void apply_and_extract(Authority& authority, LogIndex index, const proto::Record& record) {
   history::EntryExtractor extractor;
-  authority.set_operation_observer(
-      std::bind_front(&history::EntryExtractor::observe_operation, &extractor));
+  authority.set_operation_observer(extractor.make_observer(record.session_record().batch()));
   if (authority.apply(index, record).verdict == proto::VERDICT_ACCEPTED) {
     std::ignore = extractor.take_entries(record.session_record().batch(), authority.get_store());
   }

@@ -14,6 +14,7 @@
 #include "operations/console/operation_log.h"
 #include "operations/history/database/schema.h"
 #include "operations/history/database/unit_tracer.h"
+#include "operations/history/follower/city_snapshot.h"
 #include "operations/history/service/indexer.h"
 #include "operations/launcher/deployment.h"
 #include "protocol/game.pb.h"
@@ -236,6 +237,40 @@ TEST_P(OperationsFixtureTest, IndexerLoadsItsSavedStates) {
 
   EXPECT_GT(indexer.get_checkpoint_index(ShardId{0}), LogIndex{});
   EXPECT_GT(indexer.get_checkpoint_index(ShardId{1}), LogIndex{});
+}
+
+TEST_P(OperationsFixtureTest, MigratedHistoryHasTheTotalsOfTheCity) {
+  fixture_.run_nimbara({"restore", fixture_.get_path("city.backup"), fixture_.get_path("restored"),
+                        "--replica-count", "1", "--without-erasures"});
+  const fs::path directory = fixture_.get_path("restored/history");
+  storage::PosixFileSystem file_system;
+
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    history::CityState state;
+    history::Indexer indexer(file_system, directory, {}, state);
+    indexer.load_checkpoints();
+    indexer.add_opening_totals();
+    indexer.commit();
+
+    std::int64_t balance = 0;
+    std::int64_t quantity = 0;
+    const history::CitySnapshot city(state);
+    city.visit_objects([&](const Object& object, const history::CitySnapshot::Location&) {
+      balance += object.data->balance();
+      quantity += object.data->quantity();
+    });
+    for (const proto::Message& message : city.get_messages()) balance += message.amount();
+    history::Database database = history::open_for_reading(history::get_database_file(directory));
+    const auto sum_column = [&](const char* column) {
+      return database.query_integer(fmt::format(
+          "SELECT sum(iif(name = 'transfer.delete', -{0}, {0})) FROM entries WHERE name IN "
+          "('transfer.create', 'transfer.mint', 'transfer.delete')", column));
+    };
+    EXPECT_EQ(sum_column("balance"), balance);
+    EXPECT_EQ(sum_column("quantity"), quantity);
+    EXPECT_EQ(database.query_integer("SELECT count(*) FROM entries WHERE action = 'opening_totals'"),
+              GetParam() < "0.5.0" ? 1 : 0);
+  }
 }
 
 TEST_P(OperationsFixtureTest, BackupRestoresTheRecordedStateAndHistory) {

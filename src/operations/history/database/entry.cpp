@@ -93,6 +93,7 @@ void to_json(nlohmann::json& json, const Entry& entry) {
           {"time", format_time(entry.time_us)},
           {"time_us", entry.time_us},
           {"name", entry.name}};
+  if (entry.is_provisional) json.erase("sequence");
   if (const auto& location = entry.location) {
     json["position"] = {{"instance", to_number(location->instance)},
                         {"x", location->x_m},

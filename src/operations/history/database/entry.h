@@ -74,6 +74,8 @@ struct Entry {
   // The totals of the goods of a withdrawal from a stash or trunk.
   std::vector<StashTotal> stash_totals;
 
+  bool is_provisional = false;  // See provisional_history.h. `sequence` then has no meaning.
+
   // Queries don't set the following.
   std::vector<ObjectId>
       related_ids;  // Objects other than the parties whose history lists this entry.

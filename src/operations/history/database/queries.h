@@ -91,6 +91,7 @@ struct Scene {
   std::vector<Track> tracks;
   std::vector<Entry> entries;  // By time.
   std::vector<Gap> gaps;       // Those that overlap the interval.
+  std::vector<Entry> provisional_entries;  // By time; see provisional_history.h.
 };
 
 struct ShardProgress {

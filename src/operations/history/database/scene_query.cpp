@@ -169,6 +169,7 @@ Scene HistoryReader::read_scene(const SceneQuery& query) const {
 // A sample is [time_us, x, y, z, heading].
 void to_json(nlohmann::json& json, const Scene& scene) {
   json = {{"tracks", nlohmann::json::array()}, {"entries", scene.entries}, {"gaps", scene.gaps}};
+  if (!scene.provisional_entries.empty()) json["provisional_entries"] = scene.provisional_entries;
   for (const Track& track : scene.tracks) {
     nlohmann::json samples;
     for (const Track::Sample& sample : track.samples) {

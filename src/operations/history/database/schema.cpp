@@ -113,6 +113,7 @@ CREATE TABLE IF NOT EXISTS causes (
   id INTEGER PRIMARY KEY, object INTEGER NOT NULL, timer TEXT NOT NULL, player INTEGER NOT NULL,
   UNIQUE (object, timer));
 CREATE INDEX IF NOT EXISTS expiring_causes ON causes (id) WHERE timer IN ('message', 'creation');
+CREATE TABLE IF NOT EXISTS unchecked_totals AS SELECT sequence FROM last_sequence WHERE sequence > 0;
 CREATE TABLE IF NOT EXISTS dropped_ranges (
   source INTEGER PRIMARY KEY, first_sequence INTEGER NOT NULL, last_sequence INTEGER NOT NULL);
 CREATE INDEX IF NOT EXISTS dropped_ranges_by_end ON dropped_ranges (last_sequence);

@@ -19,6 +19,7 @@
 //   of bags, and no stash that had received only cash.
 // - stash_withdrawals: stash, sequence, time_us.
 // - dropped_ranges: source (of event_sources), and the first and last sequence of its dropped events.
+// - unchecked_totals: has a row from the migration until the check of opening_totals.h.
 // - erased_characters: object, is_purged.
 //
 // The other tables have the service's cursors and counters.

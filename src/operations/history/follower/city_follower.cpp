@@ -234,6 +234,23 @@ void CityFollower::check_leader_starts() {
   }
 }
 
+std::set<ShardId> CityFollower::list_silent_shards() const {
+  std::set<ShardId> shards;
+  for (ShardId shard{}; const ShardLink& link : links_) {
+    if (link.unanswered_request_count >= stall_request_count) shards.insert(shard);
+    shard = get_successor(shard);
+  }
+  return shards;
+}
+
+// A shard may answer without the next entry, if only a stopped replica has it.
+bool CityFollower::can_apply_next_record(ShardId shard) const {
+  const ShardLink& link = links_[to_number(shard)];
+  if (silence_observer_ == nullptr) return state_.has_dependencies_applied(shard, *link.next_record);
+  return link.blocked_request_count > stall_request_count ||
+         state_.has_dependencies_applied(shard, *link.next_record, silence_observer_->list_silent_shards());
+}
+
 // Takes the earliest record that may be applied. It does not wait for a shard that has none.
 std::optional<ShardId> CityFollower::select_next_shard() {
   std::optional<ShardId> next_shard;
@@ -245,7 +262,7 @@ std::optional<ShardId> CityFollower::select_next_shard() {
     if (element->is_state) return shard;
     if (!link.next_record) parse_record(element->bytes, link.next_record.emplace());
     if ((!next_shard || link.next_record->wall_time_us() < earliest_time_us) &&
-        (!is_order_causal_ || state_.has_dependencies_applied(shard, *link.next_record))) {
+        can_apply_next_record(shard)) {
       next_shard = shard;
       earliest_time_us = link.next_record->wall_time_us();
     }

@@ -30,8 +30,9 @@ class CityFollower {
   CityFollower(Environment& environment, const std::vector<std::string>& replica_addresses,
                CityState& state, LogConsumer& consumer, StreamStart start);
 
-  // Passes each shard's elements on without waiting for those of other shards.
-  void ignore_causal_order() { is_order_causal_ = false; }
+  // Passes records on without waiting for the shards whose leaders don't answer `observer`, which
+  // must outlive this follower. The order among the other shards stays causal.
+  void ignore_silent_shards(const CityFollower& observer) { silence_observer_ = &observer; }
   // While it is paused, the consumer gets no element. The links and the state ages stay current.
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
   // Call it before the follower is discarded in a process that continues.
@@ -94,6 +95,8 @@ class CityFollower {
   void handle_leader_reply(ShardLink& link, const proto::StreamReply& reply);
   // Throws if a replica has another log than the one from which the state was computed.
   void check_leader_starts();
+  [[nodiscard]] std::set<ShardId> list_silent_shards() const;
+  [[nodiscard]] bool can_apply_next_record(ShardId shard) const;
   [[nodiscard]] std::optional<ShardId> select_next_shard();
   // Returns whether elements may remain.
   [[nodiscard]] bool consume_elements();
@@ -102,7 +105,7 @@ class CityFollower {
   CityState& state_;
   LogConsumer& consumer_;
   StreamStart start_;
-  bool is_order_causal_ = true;
+  const CityFollower* silence_observer_ = nullptr;
   bool is_paused_ = false;
   std::deque<ShardLink> links_;
   Instant next_leader_request_time_;

@@ -22,6 +22,26 @@ bool explains_world_field(const ShardMetadata& shard, const proto::WorldField& f
          });
 }
 
+// Returns whether the type of `record`, unlike its observations, may need a record of `source`.
+bool may_depend_on(const proto::Record& record, ShardId source) {
+  switch (record.type_case()) {
+    case proto::Record::kChangeDefinition:
+      return source == ShardId{};
+    case proto::Record::kMergeWorldFields:
+      return true;
+    case proto::Record::kObserveShard:
+      return source == ShardId{record.observe_shard().shard()};
+    case proto::Record::kFenceShard:
+      return source == ShardId{record.fence_shard().shard()};
+    case proto::Record::kImportEntries:
+      return source == ShardId{record.import_entries().source_shard()};
+    case proto::Record::kReleaseEntries:
+      return source == ShardId{record.release_entries().destination_shard()};
+    default:
+      return false;
+  }
+}
+
 }  // namespace
 
 void CityState::Shard::install_state(LogIndex index, std::string_view bytes) {
@@ -114,8 +134,9 @@ std::uint64_t CityState::get_last_action_sequence(ObjectId character) const {
   return 0;
 }
 
-bool CityState::has_dependencies_applied(ShardId shard, const proto::Record& record) const {
+bool CityState::has_dependencies_applied(ShardId shard, const proto::Record& record, const std::set<ShardId>& ignored_shards) const {
   const auto is_applied = [&](const proto::ObserveShard& observation) {
+    if (ignored_shards.contains(ShardId{observation.shard()})) return true;
     return observation.shard() < shards_.size() &&
            has_observed_record(shards_[observation.shard()].authority.get_metadata(), observation);
   };
@@ -123,6 +144,7 @@ bool CityState::has_dependencies_applied(ShardId shard, const proto::Record& rec
       !std::ranges::all_of(record.session_record().observations(), is_applied)) {
     return false;
   }
+  if (std::ranges::any_of(ignored_shards, std::bind_front(may_depend_on, std::cref(record)))) return true;
   if (record.has_change_definition() && shard != ShardId{}) {
     const proto::WorldDefinition* original = find_definition();
     return original != nullptr &&

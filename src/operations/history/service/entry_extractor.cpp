@@ -28,11 +28,15 @@ const Object* find_root(const ObjectStore& store, ObjectId id) {
   return object == nullptr ? nullptr : &store.get_root(*object);
 }
 
-// Sets the location to that of the object's root, unless the entry has one.
-void locate_entry(const ObjectStore& store, ObjectId id, Entry& entry) {
+// Returns that of the object's root.
+std::optional<Location> find_location(const ObjectStore& store, ObjectId id) {
   const Object* root = find_root(store, id);
-  if (entry.location || root == nullptr || !root->has_pose) return;
-  entry.location = make_location(root->pose.instance, root->pose.position);
+  if (root == nullptr || !root->has_pose) return std::nullopt;
+  return make_location(root->pose.instance, root->pose.position);
+}
+
+void locate_entry(const ObjectStore& store, ObjectId id, Entry& entry) {
+  if (!entry.location) entry.location = find_location(store, id);
 }
 
 // A party in another shard is a message's sender or target, and so a root.
@@ -338,9 +342,26 @@ void visit_log_creations(const proto::Record& record, const ApplyResult& result,
   }
 }
 
-void EntryExtractor::observe_operation(const proto::Transaction& transaction,
+OperationObserver EntryExtractor::make_observer(const proto::Batch& batch) {
+  return std::bind_front(&EntryExtractor::observe_operation, this, std::cref(batch));
+}
+
+std::optional<EntryExtractor::Actor> EntryExtractor::find_actor(
+    const proto::Transaction& transaction, const ObjectStore& store) {
+  const ObjectId id{transaction.actor()};
+  if (store.find(id) == nullptr) return std::nullopt;
+  return Actor{find_location(store, id), is_player(store, id)};
+}
+
+void EntryExtractor::observe_operation(const proto::Batch& batch,
+                                       const proto::Transaction& transaction,
                                        const proto::Operation& operation,
                                        const ObjectStore& store) {
+  // The transactions without an operation have changed nothing since their start.
+  while (actors_.empty() ||
+         &batch.transactions(static_cast<int>(actors_.size()) - 1) != &transaction) {
+    actors_.push_back(find_actor(batch.transactions(static_cast<int>(actors_.size())), store));
+  }
   if (operation.has_consume_message()) {
     std::string mark = make_return_mark(store, MessageId{operation.consume_message().id()});
     if (!mark.empty()) return_marks_[&transaction] = std::move(mark);
@@ -371,12 +392,15 @@ std::vector<Entry> EntryExtractor::take_entries(const proto::Batch& batch, const
       entries.push_back(std::move(entries_[derived_count].entry));
       entries.back().ordinal = -++derived_count;
     }
+    std::optional<Actor> actor = index < std::ssize(actors_) ? actors_[index] : std::nullopt;
+    if (!actor) actor = find_actor(transaction, store).value_or(Actor());
     for (const proto::Event& event : transaction.events()) {
       Entry& entry = entries.emplace_back(describe_event(event));
       entry.ordinal = event_count++;
+      if (!entry.location) entry.location = actor->location;
       locate_entry(store, ObjectId{transaction.actor()}, entry);
     }
-    const bool is_actor_player = is_player(store, ObjectId{transaction.actor()});
+    const bool is_actor_player = actor->is_player;
     ObjectId causing_player{is_actor_player ? transaction.actor() : 0};
     const auto first_timer = next_timer;
     while (next_timer != timer_changes_.cend() && next_timer->transaction == &transaction)
@@ -407,6 +431,7 @@ std::vector<Entry> EntryExtractor::take_entries(const proto::Batch& batch, const
 }
 
 void EntryExtractor::drop_entries() {
+  actors_.clear();
   entries_.clear();
   timer_changes_.clear();
   return_marks_.clear();

@@ -12,12 +12,12 @@ namespace nimbara::history {
 void visit_log_creations(const proto::Record& record, const ApplyResult& result,
                          const ObjectStore& store, const std::function<void(Entry)>& visit);
 
-// Holders, amounts and positions are those at the moment of each operation.
+// Holders, amounts and positions are those at the moment of each operation. An event without an
+// area has the position of its actor at the start of the transaction.
 class EntryExtractor {
  public:
-  // An OperationObserver. `operation` is not checked yet.
-  void observe_operation(const proto::Transaction& transaction, const proto::Operation& operation,
-                         const ObjectStore& store);
+  // Returns the observer for the application of `batch`. Both objects must outlive its calls.
+  [[nodiscard]] OperationObserver make_observer(const proto::Batch& batch);
   // Returns the entries of the accepted `batch` in order, without their log position and time.
   // `store` is the state after it. Without `causes`, only an actor counts as the causing player.
   [[nodiscard]] std::vector<Entry> take_entries(const proto::Batch& batch, const ObjectStore& store,
@@ -30,6 +30,20 @@ class EntryExtractor {
     Entry entry;
   };
 
+  struct Actor {
+    std::optional<Location> location;
+    bool is_player = false;
+  };
+
+  // Returns no value if `store` lacks the transaction's actor.
+  [[nodiscard]] static std::optional<Actor> find_actor(const proto::Transaction& transaction,
+                                                       const ObjectStore& store);
+  // `operation` is not checked yet.
+  void observe_operation(const proto::Batch& batch, const proto::Transaction& transaction,
+                         const proto::Operation& operation, const ObjectStore& store);
+
+  // By transaction, as of its start. It ends with the last one that has had an operation.
+  std::vector<std::optional<Actor>> actors_;
   std::vector<DerivedEntry> entries_;
   std::vector<TimerChange> timer_changes_;
   // The payloads of the transactions that execute a staff return.

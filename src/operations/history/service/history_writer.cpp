@@ -8,6 +8,7 @@
 #include "operations/history/database/entry_rows.h"
 #include "operations/history/database/schema.h"
 #include "operations/history/database/time_text.h"
+#include "operations/history/service/opening_totals.h"
 
 namespace nimbara::history {
 namespace {
@@ -223,6 +224,13 @@ std::uint64_t HistoryWriter::register_webhook(const std::string& name) {
 void HistoryWriter::set_webhook_cursor(const std::string& name, std::uint64_t sequence) {
   begin_transaction();
   database_.prepare("UPDATE webhooks SET sequence = ? WHERE name = ?").run(sequence, name);
+}
+
+std::optional<Entry> HistoryWriter::take_opening_totals(const CityState& city) {
+  begin_transaction();
+  database_.execute("DELETE FROM unchecked_totals");
+  has_unchecked_totals_ = false;
+  return compute_opening_totals(database_, city);
 }
 
 void HistoryWriter::commit(const std::map<ShardId, ShardCursor>& cursors) {

@@ -13,6 +13,8 @@
 
 namespace nimbara::history {
 
+class CityState;
+
 struct ShardCursor {
   std::uint64_t log_id = 0;
   LogIndex log_index{};  // Entries, keys and gaps are written up to it.
@@ -72,6 +74,11 @@ class HistoryWriter {
     return eraser_.get_progress();
   }
 
+  // Whether the file is of an earlier release, and take_opening_totals has not been called for it.
+  [[nodiscard]] bool has_unchecked_totals() const { return has_unchecked_totals_; }
+  // As compute_opening_totals. Add the result before the next commit.
+  [[nodiscard]] std::optional<Entry> take_opening_totals(const CityState& city);
+
   // Whether the file had a schema version below 4 when this writer opened it.
   [[nodiscard]] bool is_migrated() const { return is_migrated_; }
   [[nodiscard]] bool has_changes() const { return is_in_transaction_; }
@@ -92,6 +99,7 @@ class HistoryWriter {
   HistoryEraser eraser_{database_};
   std::int64_t movement_byte_count_;
   std::uint64_t last_sequence_;
+  bool has_unchecked_totals_ = database_.query_integer("SELECT count(*) FROM unchecked_totals") != 0;
   bool is_in_transaction_ = false;
 };
 

@@ -95,6 +95,11 @@ void Indexer::load_checkpoints() {
   }
 }
 
+void Indexer::adopt_state() {
+  for (ShardId shard{}; to_number(shard) < state_.get_shards().size(); shard = get_successor(shard))
+    handle_new_state(shard);
+}
+
 void Indexer::consume_state(ShardId shard, const StreamElement& element) {
   ShardCursor& cursor = cursors_[shard];
   const LogIndex previous_index = state_.get_shard(shard).get_index();
@@ -131,7 +136,7 @@ void Indexer::consume_entry(ShardId shard, const StreamElement& element,
   if (element.index == cursor.log_index) check_last_record(shard, record);
   const bool is_new = element.index > cursor.log_index;
   state.authority.set_operation_observer(
-      is_new ? std::bind_front(&EntryExtractor::observe_operation, &extractor_)
+      is_new ? extractor_.make_observer(record.session_record().batch())
              : OperationObserver());
   const LogIndex previous_index = state.get_index();
   // Only a gap lets a shard pass a record that it depends on. That gap then follows this record,
@@ -139,6 +144,7 @@ void Indexer::consume_entry(ShardId shard, const StreamElement& element,
   const std::vector<ShardId> dependent_shards = state_.list_shards_ahead_of(shard);
   const std::optional<std::string> failed_node = find_failed_node(record, state.authority);
   const ApplyResult result = state.authority.apply(element.index, record);
+  state.authority.set_operation_observer({});
   if (shard == ShardId{} && record.is_leader_start())
     writer_.set_city_start(get_city_start(state.authority.get_metadata().leader_starts));
   shards_[shard].applied_byte_count += element.bytes.size();
@@ -177,6 +183,19 @@ std::int64_t Indexer::get_latest_time_us() const {
 // A cursor's clock may have stepped back since an entry.
 std::int64_t Indexer::read_min_gap_end_us() {
   return std::max(get_latest_time_us(), writer_.read_latest_entry_time_us()) + 1;
+}
+
+// No record has index 0, so the entry's id is its own.
+void Indexer::add_opening_totals() {
+  const auto is_reached = [&](const auto& cursor) {
+    return state_.get_shard(cursor.first).get_index() == cursor.second.log_index;
+  };
+  if (!writer_.has_unchecked_totals() || cursors_.empty() || !std::ranges::all_of(cursors_, is_reached)) return;
+  std::optional<Entry> entry = writer_.take_opening_totals(state_);
+  if (!entry) return;
+  entry->log_id = state_.get_shard({}).log_id;
+  entry->time_us = get_latest_time_us();
+  add_entry(*entry);
 }
 
 void Indexer::commit() {
@@ -241,11 +260,15 @@ std::filesystem::path Indexer::get_checkpoint_file(ShardId shard) const {
 }
 
 void Indexer::install_state(ShardId shard, LogIndex index, std::string_view bytes) {
-  CityState::Shard& state = state_.get_shard(shard);
-  state.install_state(index, bytes);
+  state_.get_shard(shard).install_state(index, bytes);
+  handle_new_state(shard);
+}
+
+void Indexer::handle_new_state(ShardId shard) {
+  const CityState::Shard& state = state_.get_shard(shard);
   shards_[shard].movement.handle_state(state.authority.get_store());
   // The first record creates the world, before any leader.
-  if (shard == ShardId{} && index > LogIndex{1})
+  if (shard == ShardId{} && state.get_index() > LogIndex{1})
     writer_.set_city_start(get_city_start(state.authority.get_metadata().leader_starts));
 }
 

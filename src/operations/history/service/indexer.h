@@ -25,6 +25,8 @@ class Indexer final : public LogConsumer {
 
   // Fills the state from the checkpoint files, and sets the log ids from the database.
   void load_checkpoints();
+  // For a state that the caller has filled or replaced. The entries before it are skipped.
+  void adopt_state();
   void consume_state(ShardId shard, const StreamElement& element) override;
   void consume_entry(ShardId shard, const StreamElement& element,
                      const proto::Record& record) override;
@@ -39,6 +41,8 @@ class Indexer final : public LogConsumer {
   // For a history that issues cursors. Its database may replace a lost one, so the sequences jump
   // wherever the logs do not determine them: at a gap, and at each start with several shards.
   void enable_sequence_jumps() { jump_state_ = JumpState::before_first_entry; }
+  // Completes the totals of an earlier release's database, once the state has reached every cursor.
+  void add_opening_totals();
   void commit();
   // Returns whether the entries since the shard's checkpoint exceed `interval_byte_count` and that
   // checkpoint's size, or have a change of the leader or the members. A replica that has installed
@@ -66,6 +70,7 @@ class Indexer final : public LogConsumer {
   };
 
   [[nodiscard]] std::filesystem::path get_checkpoint_file(ShardId shard) const;
+  void handle_new_state(ShardId shard);
   void install_state(ShardId shard, LogIndex index, std::string_view bytes);
   void check_last_record(ShardId shard, const proto::Record& record);
   void check_skipped_records(ShardId shard);

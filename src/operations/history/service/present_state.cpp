@@ -1,5 +1,6 @@
 #include "operations/history/service/present_state.h"
 
+#include "operations/history/service/provisional_history.h"
 #include "operations/history/service/entry_extractor.h"
 
 namespace nimbara::history {
@@ -24,7 +25,21 @@ PresentState::PresentState(Environment& environment, const CityFollower& ordered
     : state_(copy_state(ordered_state)),
       follower_(environment, ordered_follower.get_replica_addresses({}), state_, *this,
                 StreamStart::current_state) {
-  follower_.ignore_causal_order();
+  follower_.ignore_silent_shards(ordered_follower);
+}
+
+void PresentState::start_indexer(storage::FileSystem& file_system, const std::filesystem::path& history_directory, const Retention& retention) {
+  create_provisional_database(history_directory);
+  indexer_.emplace(file_system, get_provisional_directory(history_directory), retention, state_);
+  indexer_->adopt_state();
+  indexer_->redirect_entries([this](const Entry& entry) {
+    note_entry(entry);
+    indexer_->get_writer().add_entry(entry);
+  });
+}
+
+void PresentState::note_entry(const Entry& entry) {
+  if (entry.name == "staff_outcome") staff_outcomes_.push_back(entry);
 }
 
 std::vector<Entry> PresentState::take_staff_outcomes() {
@@ -33,15 +48,17 @@ std::vector<Entry> PresentState::take_staff_outcomes() {
 
 void PresentState::consume_state(ShardId shard, const StreamElement& element) {
   state_.get_shard(shard).install_state(element.index, element.bytes);
+  if (indexer_) indexer_->adopt_state();
 }
 
 void PresentState::consume_entry(ShardId shard, const StreamElement& element,
                                  const proto::Record& record) {
+  if (indexer_) return indexer_->consume_entry(shard, element, record);
   Authority& authority = state_.get_shard(shard).authority;
   if (authority.apply(element.index, record).verdict != proto::VERDICT_ACCEPTED) return;
-  for (Entry& entry :
+  for (const Entry& entry :
        EntryExtractor().take_entries(record.session_record().batch(), authority.get_store())) {
-    if (entry.name == "staff_outcome") staff_outcomes_.push_back(std::move(entry));
+    note_entry(entry);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "monitoring/metrics_server.h"
+#include "operations/history/service/provisional_history.h"
 #include "operations/history/database/schema.h"
 #include "operations/history/database/time_text.h"
 #include "operations/history/follower/follower_process.h"
@@ -103,6 +104,7 @@ class HistoryService::Implementation final : public FollowerProcess {
         host_(loop_.add_host({.credentials = options_.credentials})),
         follower_(host_, options_.replica_addresses, load_state(indexer_, state_), indexer_,
                   StreamStart::first_entry) {
+    std::filesystem::remove_all(get_provisional_directory(options_.directory));
     indexer_.enable_sequence_jumps();
     for (const WebhookOptions& webhook : options_.configuration.webhooks) {
       // A release without starts may have sent any entry to a webhook that has a cursor.
@@ -156,6 +158,7 @@ class HistoryService::Implementation final : public FollowerProcess {
     std::unique_lock lock(mutex_);
     const Instant deadline = std::min({follower_.poll(), poll_present_state()});
     if (purge_) return std::min(deadline, host_.get_time() + purge_poll_interval);
+    indexer_.add_opening_totals();
     // Serializing the state only reads it, but a reader may unpack a dormant object.
     for (ShardId shard{}; to_number(shard) < follower_.get_shard_count();
          shard = get_successor(shard)) {
@@ -186,6 +189,10 @@ class HistoryService::Implementation final : public FollowerProcess {
 
   [[nodiscard]] CityState& get_present_state() { return present_ ? present_->get_state() : state_; }
 
+  [[nodiscard]] Indexer* find_provisional_indexer() {
+    return present_ ? present_->find_indexer() : nullptr;
+  }
+
   [[nodiscard]] bool has_reached_present_state(std::uint64_t max_lag_entry_count) {
     for (ShardId id{}; const CityState::Shard& shard : get_present_state().get_shards()) {
       if (to_number(state_.get_shard(id).get_index()) + max_lag_entry_count <
@@ -206,6 +213,13 @@ class HistoryService::Implementation final : public FollowerProcess {
     } else if (present_ && !purge_ && !follower_.is_stalled() && has_reached_present_state(0)) {
       present_->get_follower().close_connections();
       present_.reset();
+      indexer_.commit();
+      std::filesystem::remove_all(get_provisional_directory(options_.directory));
+    }
+    if (present_ && !purge_ && follower_.is_stalled() && find_provisional_indexer() == nullptr) {
+      indexer_.commit();
+      present_->start_indexer(file_system_, options_.directory, options_.configuration.retention);
+      find_provisional_indexer()->get_writer().apply_erasures(history::read_erasure_list(options_.erasure_file));
     }
     // The two followers poll at different times, so the copy pauses to be reached.
     if (!present_ ||
@@ -253,6 +267,7 @@ class HistoryService::Implementation final : public FollowerProcess {
       }
     }
     indexer_.commit();
+    if (Indexer* provisional = find_provisional_indexer()) provisional->commit();
     last_commit_time_ = host_.get_time();
     for (WebhookSender& webhook : webhooks_) webhook.notify_commit();
     const std::lock_guard lock(mutex_);
@@ -262,6 +277,8 @@ class HistoryService::Implementation final : public FollowerProcess {
   // Only the purge's thread uses the writer until finish_purge.
   void start_purge(const std::set<ObjectId>& characters,
                    const std::shared_ptr<std::promise<void>>& result) try {
+    if (find_provisional_indexer() != nullptr)
+      throw std::runtime_error("the history waits for a shard that does not answer");
     for (ShardId shard{}; to_number(shard) < follower_.get_shard_count();
          shard = get_successor(shard)) {
       const std::lock_guard lock(mutex_);
@@ -292,8 +309,10 @@ class HistoryService::Implementation final : public FollowerProcess {
 
   void erase_characters(const ErasureList& list) {
     if (purge_) return deferred_erasures_.insert(list.begin(), list.end());
-    for (const auto& [character, time_us] : list)
+    for (const auto& [character, time_us] : list) {
       indexer_.get_writer().erase_character(character.id);
+      if (Indexer* provisional = find_provisional_indexer()) provisional->get_writer().erase_character(character.id);
+    }
     commit();
   }
 

@@ -1,0 +1,10 @@
+# A stopped district stopped the history of the others
+
+- **Found by** an independent model tester of the operator's tools; it was a known issue.
+- **Symptom.** If shard 1 stopped before the console had read its payment to district 0, no later entry of district 0
+  could be read.
+- **Cause.** The only index was the causally ordered one.
+- **Fix.** A [provisional history](../provisional-history.md) serves the queries that need no order. That file shows why
+  cursors, returns by transfer and backups must wait.
+- **Test.** `fixed/history/history_waits_for_stopped_district.js` and `stopped_district_hides_later_history.js`
+- **Cost.** During such an outage the console writes a second database, which starts with a copy of the keys.
