@@ -17,4 +17,5 @@ and an independent model tester erased a new world's user after 260 restarts. In
 is unknown, a line applies, because the data must not return.
 
 What remains: a line without a city still matches a concurrent city's user with the same id and account. A city with 256
-leaders under 0.5.0 can't exclude an earlier city's line if its history has also lost the registration. A random id would close both.
+leaders under 0.5.0 whose history has lost a registration can't tell its own older lines from an earlier city's, and applies them only to
+characters without a key. A random id would close both.

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "authority/apply/authority.h"
+#include "operations/history/service/history_writer.h"
 #include "protocol/codec/rules_version.h"
 #include "tests/support/temporary_directory.h"
 #include "tests/support/world_definition.h"
@@ -102,14 +103,24 @@ TEST(ErasureListTest, CityKeepsItsStartAfterManyLeadersAndACheckpoint) {
   EXPECT_EQ(restored.get_metadata().leader_starts.size(), max_leader_start_count);
 }
 
-// Expected to fail: release 0.5.0 has evicted the city's start, and no state has it any more.
-TEST(ErasureListTest, KnownDefectOldCityWithManyLeadersSelectsAnEarlierWorldsLine) {
+// Release 0.5.0 has evicted the city's start. A key's time is 0 if the history starts with a gap.
+TEST(ErasureListTest, OldCityWithManyLeadersAppliesNoEarlierWorldsLine) {
   std::map<LogIndex, std::int64_t> leader_starts;
   for (std::uint64_t index = 1; index <= max_leader_start_count; ++index)
-    leader_starts[LogIndex{1'000 + index}] = static_cast<std::int64_t>(1'000 + index);
-  const ErasureList earlier_world{{{ObjectId{1}, 0, 0}, 100}};
+    leader_starts[LogIndex{1'000 + index}] = static_cast<std::int64_t>(1'000'000 + index);
+  const auto is_erased = [&](const std::string& key, std::int64_t key_time_us, std::int64_t erasure_time_us) {
+    const TemporaryDirectory directory;
+    HistoryWriter writer(get_database_file(directory.get_path()));
+    writer.apply_erasures({{make_erased_character(ObjectId{1}, "ada"), erasure_time_us}});
+    writer.set_city_start(get_city_start(leader_starts));
+    writer.add_key(ObjectId{1}, key, key_time_us);
+    return writer.get_erasure_progress().erased_characters.contains(ObjectId{1});
+  };
 
-  EXPECT_EQ(select_city_erasures(earlier_world, get_city_start(leader_starts)), earlier_world);
+  EXPECT_FALSE(is_erased("account:ada", 0, 100'000));
+  EXPECT_TRUE(is_erased("account:ada", 0, 2'000'000));
+  EXPECT_TRUE(is_erased("account:ada", 50'000, 100'000));
+  EXPECT_TRUE(is_erased("", 0, 100'000));
 }
 
 }  // namespace

@@ -1,9 +1,12 @@
 #include "operations/history/service/history_eraser.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <array>
 #include <nlohmann/json.hpp>
 
+#include "operations/history/database/time_text.h"
 #include "protocol/codec/accounts.h"
 
 namespace nimbara::history {
@@ -81,10 +84,16 @@ bool HistoryEraser::is_listed(ObjectId character, std::string_view key,
   for (auto entry = list_.lower_bound({character, 0, INT64_MIN});
        entry != list_.end() && entry->first.id == character; ++entry) {
     if (key.empty()) return true;
-    if (account && entry->first.account_checksum == compute_account_checksum(account->account) &&
-        time_us / 1'000 <= entry->second / 1'000) {
-      return true;
+    if (!account || entry->first.account_checksum != compute_account_checksum(account->account) ||
+        time_us / 1'000 > entry->second / 1'000) {
+      continue;
     }
+    // Nothing shows that the city existed at the erasure, and the character has kept its key for
+    // max_leader_start_count leaders since. Staff can repeat an erasure, but can't undo one.
+    if (city_->is_exact || time_us != 0 || entry->second >= city_->time_us) return true;
+    spdlog::warn(
+        "the erasure of character {} at {} may be of an earlier world, and is not applied; repeat "
+        "`erase` if it is of this one", to_number(character), format_time(entry->second));
   }
   return false;
 }
