@@ -10,8 +10,8 @@
 #include "cli/termination_signals.h"
 #include "cli/text_table.h"
 #include "monitoring/metrics_server.h"
-#include "operations/history/service/provisional_history.h"
 #include "operations/history/database/time_text.h"
+#include "operations/history/service/provisional_history.h"
 #include "operations/history/service/service.h"
 #include "protocol/codec/accounts.h"
 
@@ -132,7 +132,8 @@ void run_console(const ConsoleArguments& arguments) {
   const history::HistoryService service(
       {directory, get_first_shard_addresses(arguments.cluster), load_credentials(arguments.cluster),
        load_console_configuration(arguments), arguments.cluster.access.metrics_address,
-       add_certificate, history::get_erasure_file(arguments.cluster.directory), history::get_webhook_start_file(arguments.cluster.directory)});
+       add_certificate, history::get_erasure_file(arguments.cluster.directory),
+       history::get_webhook_start_file(arguments.cluster.directory)});
   spdlog::info("recording the history in {}", directory.string());
   console::Server server(options, service);
   spdlog::info("serving the console at {}", server.get_url());
@@ -156,11 +157,12 @@ void run_history(const HistoryArguments& arguments) {
   }
   require_single_character(reader, arguments.object, *object);
   const std::vector<history::ShardProgress> shards = reader.read_progress();
-  auto [entries, provisional_entries] = history::read_present_history(reader,
-      {.object = *object, .since_us = arguments.since_us, .limit = arguments.limit + 1});
+  auto [entries, provisional_entries] = history::read_present_history(
+      reader, {.object = *object, .since_us = arguments.since_us, .limit = arguments.limit + 1});
   const bool has_more = entries.size() > arguments.limit;
   if (has_more) entries.erase(entries.begin());
-  if (provisional_entries.size() > arguments.limit) provisional_entries.erase(provisional_entries.begin());
+  if (provisional_entries.size() > arguments.limit)
+    provisional_entries.erase(provisional_entries.begin());
   std::vector<history::Gap> gaps = reader.read_gaps();
   std::erase_if(gaps, [&](const history::Gap& gap) { return gap.end_us < arguments.since_us; });
   const std::vector<history::DroppedEvents> dropped_events = reader.read_dropped_events(*object);

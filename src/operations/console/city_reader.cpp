@@ -92,7 +92,7 @@ json describe_character(const proto::Object& character) {
 }
 
 void append_objects_of_type(const AuthorityState& state, const proto::TypeDefinition& type,
-                          std::size_t limit, std::vector<ObjectId>& ids) {
+                            std::size_t limit, std::vector<ObjectId>& ids) {
   for (const auto& [encoding, index] : state.indexes.get_indexes()) {
     if (index.schema.type_name() != type.name() || !index.is_complete) continue;
     return index.keys.visit_keys(current_key_prefix, make_prefix_end(outdated_key_prefix),
@@ -350,7 +350,8 @@ std::vector<Object> CityReader::select_objects(
       for (const proto::Object& object : group->objects()) {
         // A stopped shard may still have an older copy, which the group replaces.
         if (state.locate_object(ObjectId{object.id()}))
-          std::erase_if(objects, [&](const Object& copy) { return to_number(copy.id) == object.id(); });
+          std::erase_if(objects,
+                        [&](const Object& copy) { return to_number(copy.id) == object.id(); });
         consider_object(from_proto(object));
       }
     }
@@ -373,7 +374,7 @@ std::vector<Object> CityReader::list_nearby_objects(const Pose& center, double r
 }
 
 std::vector<ObjectId> CityReader::list_objects_of_type(const std::string& text,
-                                                     std::size_t limit) const {
+                                                       std::size_t limit) const {
   std::vector<ObjectId> ids;
   service_->read_present_state([&](const history::CityState& state) {
     if (state.find_definition() == nullptr) return;

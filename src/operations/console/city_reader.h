@@ -59,7 +59,7 @@ class CityReader {
   // Returns up to `limit` objects of the type whose name is `text` in any letter case: those in its
   // first index, or without one those that a bounded scan finds.
   [[nodiscard]] std::vector<ObjectId> list_objects_of_type(const std::string& text,
-                                                         std::size_t limit) const;
+                                                           std::size_t limit) const;
   // Requires that the history has caught up in every shard.
   void require_current_state() const;
   // Requires that the lists of objects omit no shard.

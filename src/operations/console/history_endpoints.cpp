@@ -1,7 +1,7 @@
 // The endpoints that read the past.
 #include "operations/console/endpoint.h"
-#include "operations/history/service/provisional_history.h"
 #include "operations/history/database/time_text.h"
+#include "operations/history/service/provisional_history.h"
 
 namespace nimbara::console {
 namespace {
@@ -30,10 +30,10 @@ HttpResponse read_history(Backend& backend, const ApiRequest& request) {
   const bool has_more = entries.size() > limit;
   if (has_more) entries.erase(entries.begin());
   json body{{"object", std::to_string(to_number(query.object))},
-                             {"entries", entries},
-                             {"has_more", has_more},
-                             {"gaps", reader.read_gaps()},
-                             {"dropped_events", reader.read_dropped_events(query.object)}};
+            {"entries", entries},
+            {"has_more", has_more},
+            {"gaps", reader.read_gaps()},
+            {"dropped_events", reader.read_dropped_events(query.object)}};
   if (provisional_entries.size() > limit) provisional_entries.erase(provisional_entries.begin());
   if (!provisional_entries.empty()) body["provisional_entries"] = provisional_entries;
   return make_json_response(body);

@@ -75,16 +75,19 @@ std::string make_identifier(std::string name, std::set<std::string>& used_names)
 using FieldValues = std::map<std::string, proto::Value>;
 
 // Returns the saved values that no field of `type` can hold, if the object is of an older version.
-FieldValues list_unmigrated_values(const proto::TypeDefinition& type, const proto::ObjectData& data) {
+FieldValues list_unmigrated_values(const proto::TypeDefinition& type,
+                                   const proto::ObjectData& data) {
   FieldValues values;
   if (data.state_version() >= type.version()) return values;
   const proto::ServerState server = game::get_server_state(data);
   const proto::ControllerState controller = game::get_controller_state(data);
   const proto::PublicState visible = game::get_public_state(data);
   std::set<std::string> valid_names;
-  for (const auto* fields : {&server.fields(), &controller.fields(), &visible.fields(), &server.undeclared_fields()}) {
+  for (const auto* fields :
+       {&server.fields(), &controller.fields(), &visible.fields(), &server.undeclared_fields()}) {
     for (const proto::Field& saved : *fields) {
-      const auto field = std::ranges::find(type.fields(), saved.name(), &proto::FieldDefinition::name);
+      const auto field =
+          std::ranges::find(type.fields(), saved.name(), &proto::FieldDefinition::name);
       proto::Value converted = saved.value();
       if (field != type.fields().end() && convert_to_field_type(*field, converted)) {
         valid_names.insert(saved.name());
@@ -104,7 +107,8 @@ std::map<const proto::TypeDefinition*, std::set<std::string>> list_unmigrated_na
   city.visit_objects([&](const Object& object, const CitySnapshot::Location&) {
     const proto::TypeDefinition* type = content.find_type(read_type_name(*object.data));
     if (type == nullptr) return;
-    for (const auto& [name, value] : list_unmigrated_values(*type, *object.data)) names[type].insert(name);
+    for (const auto& [name, value] : list_unmigrated_values(*type, *object.data))
+      names[type].insert(name);
   });
   return names;
 }
@@ -116,7 +120,8 @@ struct FieldTable {
 
 // The columns of `unmigrated_names` have no type, so that SQLite converts none of their values.
 FieldTable create_field_table(history::Database& database, const std::string& table,
-                              const proto::TypeDefinition& type, std::set<std::string> unmigrated_names) {
+                              const proto::TypeDefinition& type,
+                              std::set<std::string> unmigrated_names) {
   // By the numbers of FieldDefinition::Type.
   constexpr std::array column_types{"INTEGER", "INTEGER", "REAL", "TEXT", "INTEGER", "TEXT"};
   std::set<std::string> column_names{"id"};
@@ -127,7 +132,8 @@ FieldTable create_field_table(history::Database& database, const std::string& ta
     parameters += ",?";
   };
   for (const proto::FieldDefinition& field : type.fields())
-    add_column(field.name(), unmigrated_names.erase(field.name()) != 0 ? "" : column_types.at(field.type()));
+    add_column(field.name(),
+               unmigrated_names.erase(field.name()) != 0 ? "" : column_types.at(field.type()));
   for (const std::string& name : unmigrated_names) add_column(name, "");
   database.execute(fmt::format("CREATE TABLE {} ({})", table, columns));
   return {database.prepare(fmt::format("INSERT INTO {} VALUES ({})", table, parameters)),
@@ -149,7 +155,7 @@ class ObjectWriter {
       if (type.fields().empty() && !unmigrated_names.contains(&type)) continue;
       field_tables_.emplace(
           &type, create_field_table(database, make_identifier("fields_" + type.name(), table_names),
-type, unmigrated_names[&type]));
+                                    type, unmigrated_names[&type]));
     }
   }
 
@@ -176,17 +182,21 @@ type, unmigrated_names[&type]));
   }
 
  private:
-  static void write_fields(const Object& object, const proto::TypeDefinition& type, FieldTable& table) {
+  static void write_fields(const Object& object, const proto::TypeDefinition& type,
+                           FieldTable& table) {
     const FieldValues unmigrated_values = list_unmigrated_values(type, *object.data);
     history::Statement& insert = table.insert.bind(object.id);
     int position = 1;
     for (const proto::FieldDefinition& field : type.fields()) {
       const auto saved = unmigrated_values.find(field.name());
-      bind_field_value(insert, ++position, saved != unmigrated_values.end() ? saved->second : read_saved_field(*object.data, field));
+      bind_field_value(
+          insert, ++position,
+          saved != unmigrated_values.end() ? saved->second : read_saved_field(*object.data, field));
     }
     for (const std::string& name : table.former_names) {
       ++position;
-      if (unmigrated_values.contains(name)) bind_field_value(insert, position, unmigrated_values.at(name));
+      if (unmigrated_values.contains(name))
+        bind_field_value(insert, position, unmigrated_values.at(name));
     }
     std::ignore = insert.step();
   }

@@ -264,12 +264,14 @@ TEST_P(OperationsFixtureTest, MigratedHistoryHasTheTotalsOfTheCity) {
     const auto sum_column = [&](const char* column) {
       return database.query_integer(fmt::format(
           "SELECT sum(iif(name = 'transfer.delete', -{0}, {0})) FROM entries WHERE name IN "
-          "('transfer.create', 'transfer.mint', 'transfer.delete')", column));
+          "('transfer.create', 'transfer.mint', 'transfer.delete')",
+          column));
     };
     EXPECT_EQ(sum_column("balance"), balance);
     EXPECT_EQ(sum_column("quantity"), quantity);
-    EXPECT_EQ(database.query_integer("SELECT count(*) FROM entries WHERE action = 'opening_totals'"),
-              GetParam() < "0.5.0" ? 1 : 0);
+    EXPECT_EQ(
+        database.query_integer("SELECT count(*) FROM entries WHERE action = 'opening_totals'"),
+        GetParam() < "0.5.0" ? 1 : 0);
   }
 }
 

@@ -60,9 +60,11 @@ TEST(DiscordMessageTest, EscapedTextHasNoLinkAndTheSameValue) {
   const std::string text = R"(\" https://bad.example/gift \)";
   const Entry entry = make_chat_entry(text);
 
-  const std::string content = get_content(format_discord_message({&entry, 1}, DiscordText::escaped_links));
+  const std::string content =
+      get_content(format_discord_message({&entry, 1}, DiscordText::escaped_links));
 
-  const std::string payload = content.substr(content.find('{'), content.rfind('}') - content.find('{') + 1);
+  const std::string payload =
+      content.substr(content.find('{'), content.rfind('}') - content.find('{') + 1);
   EXPECT_EQ(payload.find_first_of("./"), std::string::npos);
   EXPECT_EQ(json::parse(payload).at("text"), text);
 }
@@ -70,7 +72,8 @@ TEST(DiscordMessageTest, EscapedTextHasNoLinkAndTheSameValue) {
 TEST(DiscordMessageTest, WarningOfAGapLeavesRoomForAnEntry) {
   const Entry entry = make_chat_entry(std::string(3'000, 'a'));
 
-  const DiscordMessage message = format_discord_message({&entry, 1}, DiscordText::plain, /*has_gap=*/true);
+  const DiscordMessage message =
+      format_discord_message({&entry, 1}, DiscordText::plain, /*has_gap=*/true);
 
   EXPECT_EQ(message.entry_count, 1U);
   EXPECT_LE(count_utf16_units(get_content(message)), 2'000U);

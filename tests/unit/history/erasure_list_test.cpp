@@ -108,7 +108,8 @@ TEST(ErasureListTest, OldCityWithManyLeadersAppliesNoEarlierWorldsLine) {
   std::map<LogIndex, std::int64_t> leader_starts;
   for (std::uint64_t index = 1; index <= max_leader_start_count; ++index)
     leader_starts[LogIndex{1'000 + index}] = static_cast<std::int64_t>(1'000'000 + index);
-  const auto is_erased = [&](const std::string& key, std::int64_t key_time_us, std::int64_t erasure_time_us) {
+  const auto is_erased = [&](const std::string& key, std::int64_t key_time_us,
+                             std::int64_t erasure_time_us) {
     const TemporaryDirectory directory;
     HistoryWriter writer(get_database_file(directory.get_path()));
     writer.apply_erasures({{make_erased_character(ObjectId{1}, "ada"), erasure_time_us}});

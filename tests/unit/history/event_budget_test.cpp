@@ -142,7 +142,8 @@ TEST_F(EventBudgetTest, OnlyAPageThatLacksDroppedEventsOfItsNamesHasAGap) {
   expect_flags();
   EXPECT_FALSE(reader.read_feed({.limit = 2}).has_gap);
 
-  Database(file, Database::Access::create).execute("DROP TABLE dropped_ranges; PRAGMA user_version = 4");
+  Database(file, Database::Access::create)
+      .execute("DROP TABLE dropped_ranges; PRAGMA user_version = 4");
   const HistoryWriter migrated_writer(file);
   expect_flags();
 }

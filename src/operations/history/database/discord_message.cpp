@@ -80,7 +80,8 @@ std::u16string format_line(const Entry& entry, DiscordText style, std::size_t ma
 
 }  // namespace
 
-DiscordMessage format_discord_message(std::span<const Entry> entries, DiscordText text, bool has_gap) {
+DiscordMessage format_discord_message(std::span<const Entry> entries, DiscordText text,
+                                      bool has_gap) {
   std::u16string block(has_gap ? gap_line : u"");
   const std::size_t max_line_length = max_block_length - block.size();
   std::size_t entry_count = 0;

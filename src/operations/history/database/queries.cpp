@@ -95,8 +95,8 @@ bool has_sequence_jumps(Database& database) {
 }
 
 // A cursor that a jump omits is of another history. That one has given the same sequences only to
-// the entries before the first jump, so the cursor skips nothing only there. If that jump starts the
-// history, the reader is told that it has handled some of the later entries.
+// the entries before the first jump, so the cursor skips nothing only there. If that jump starts
+// the history, the reader is told that it has handled some of the later entries.
 void check_cursor_origin(Database& database, std::uint64_t cursor) {
   if (!has_sequence_jumps(database)) return;
   Statement omitting_jump = database.prepare(
@@ -253,8 +253,8 @@ FeedPage HistoryReader::read_feed(const FeedQuery& query) const {
       "(NOT ?5 OR audience IS NULL OR audience ->> 'radius_m' IS NOT NULL OR "
       "audience ->> 'channel' = '*') ORDER BY sequence LIMIT ?4");
   const std::string patterns = make_name_patterns(query.names);
-  rows.bind(query.after_sequence, page.next_after_sequence, patterns,
-            query.limit, query.omits_private_text);
+  rows.bind(query.after_sequence, page.next_after_sequence, patterns, query.limit,
+            query.omits_private_text);
   std::size_t byte_count = 0;
   page.entries = read_entries(database, rows, [&](const Entry& entry) {
     byte_count += count_text_bytes(entry);
@@ -266,7 +266,9 @@ FeedPage HistoryReader::read_feed(const FeedQuery& query) const {
   if (page.entries.size() == query.limit || byte_count >= query.max_text_byte_count) {
     page.next_after_sequence = page.entries.back().sequence;
   }
-  page.has_gap = has_gap_between(database, query.after_sequence, page.next_after_sequence) || has_dropped_events(database, patterns, query.after_sequence, page.next_after_sequence);
+  page.has_gap =
+      has_gap_between(database, query.after_sequence, page.next_after_sequence) ||
+      has_dropped_events(database, patterns, query.after_sequence, page.next_after_sequence);
   page.has_more = page.next_after_sequence < last_sequence;
   return page;
 }

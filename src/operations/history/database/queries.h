@@ -41,7 +41,8 @@ struct FeedPage {
   std::vector<Entry> entries;
   std::uint64_t next_after_sequence = 0;  // Also advances over entries that are not selected.
   bool has_more = false;
-  // A Gap lies between the query's cursor and next_after_sequence, or dropped events of its names may.
+  // A Gap lies between the query's cursor and next_after_sequence, or dropped events of its names
+  // may.
   bool has_gap = false;
 };
 
@@ -89,8 +90,8 @@ struct FailedNode {
 
 struct Scene {
   std::vector<Track> tracks;
-  std::vector<Entry> entries;  // By time.
-  std::vector<Gap> gaps;       // Those that overlap the interval.
+  std::vector<Entry> entries;              // By time.
+  std::vector<Gap> gaps;                   // Those that overlap the interval.
   std::vector<Entry> provisional_entries;  // By time; see provisional_history.h.
 };
 

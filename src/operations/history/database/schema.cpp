@@ -95,7 +95,8 @@ PRAGMA user_version = 4;
 )";
 
 // Earlier versions charged a transfer's contents to the event budget, which dropped their rows of
-// `participants`. They saved no sequence of a dropped event, which precedes its source's other ones.
+// `participants`. They saved no sequence of a dropped event, which precedes its source's other
+// ones.
 constexpr auto version_5_changes = R"(
 INSERT OR IGNORE INTO participants
   SELECT content.value ->> 0, sequence, time_us FROM entries, json_each(entries.contents) AS content

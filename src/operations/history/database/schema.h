@@ -18,7 +18,8 @@
 //   first_deposit_sequence, last_sequence. Of the entries before version 4, they count no contents
 //   of bags, and no stash that had received only cash.
 // - stash_withdrawals: stash, sequence, time_us.
-// - dropped_ranges: source (of event_sources), and the first and last sequence of its dropped events.
+// - dropped_ranges: source (of event_sources), and the first and last sequence of its dropped
+// events.
 // - unchecked_totals: has a row from the migration until the check of opening_totals.h.
 // - erased_characters: object, is_purged.
 //

@@ -246,9 +246,11 @@ std::set<ShardId> CityFollower::list_silent_shards() const {
 // A shard may answer without the next entry, if only a stopped replica has it.
 bool CityFollower::can_apply_next_record(ShardId shard) const {
   const ShardLink& link = links_[to_number(shard)];
-  if (silence_observer_ == nullptr) return state_.has_dependencies_applied(shard, *link.next_record);
+  if (silence_observer_ == nullptr)
+    return state_.has_dependencies_applied(shard, *link.next_record);
   return link.blocked_request_count > stall_request_count ||
-         state_.has_dependencies_applied(shard, *link.next_record, silence_observer_->list_silent_shards());
+         state_.has_dependencies_applied(shard, *link.next_record,
+                                         silence_observer_->list_silent_shards());
 }
 
 // Takes the earliest record that may be applied. It does not wait for a shard that has none.

@@ -134,7 +134,8 @@ std::uint64_t CityState::get_last_action_sequence(ObjectId character) const {
   return 0;
 }
 
-bool CityState::has_dependencies_applied(ShardId shard, const proto::Record& record, const std::set<ShardId>& ignored_shards) const {
+bool CityState::has_dependencies_applied(ShardId shard, const proto::Record& record,
+                                         const std::set<ShardId>& ignored_shards) const {
   const auto is_applied = [&](const proto::ObserveShard& observation) {
     if (ignored_shards.contains(ShardId{observation.shard()})) return true;
     return observation.shard() < shards_.size() &&
@@ -144,7 +145,8 @@ bool CityState::has_dependencies_applied(ShardId shard, const proto::Record& rec
       !std::ranges::all_of(record.session_record().observations(), is_applied)) {
     return false;
   }
-  if (std::ranges::any_of(ignored_shards, std::bind_front(may_depend_on, std::cref(record)))) return true;
+  if (std::ranges::any_of(ignored_shards, std::bind_front(may_depend_on, std::cref(record))))
+    return true;
   if (record.has_change_definition() && shard != ShardId{}) {
     const proto::WorldDefinition* original = find_definition();
     return original != nullptr &&

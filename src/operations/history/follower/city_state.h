@@ -45,7 +45,8 @@ class CityState {
   // an Import, the imports of a Release, or the original of a copied definition or world field.
   // Applying only such records keeps a cut consistent.
   // The records of `ignored_shards` count as applied.
-  [[nodiscard]] bool has_dependencies_applied(ShardId shard, const proto::Record& record, const std::set<ShardId>& ignored_shards = {}) const;
+  [[nodiscard]] bool has_dependencies_applied(ShardId shard, const proto::Record& record,
+                                              const std::set<ShardId>& ignored_shards = {}) const;
   // Returns the shards that have imported a group or message that `source` has yet to send.
   [[nodiscard]] std::vector<ShardId> list_shards_ahead_of(ShardId source) const;
 

@@ -69,7 +69,9 @@ void EventBudget::mark_event_dropped(const Entry& event, std::uint64_t min_seque
 
 void EventBudget::extend_dropped_ranges(std::uint64_t sequence) {
   for (const std::int64_t source : marked_sources_) {
-    database_->prepare("UPDATE dropped_ranges SET last_sequence = max(last_sequence, ?) WHERE source = ?")
+    database_
+        ->prepare(
+            "UPDATE dropped_ranges SET last_sequence = max(last_sequence, ?) WHERE source = ?")
         .run(sequence, source);
   }
 }

@@ -44,7 +44,8 @@ class EventBudget {
   void resize_source(const Statement& row, std::int64_t growth_byte_count);
   // Returns the id of the entry's source.
   [[nodiscard]] std::int64_t charge_source(const Entry& entry, std::size_t byte_count);
-  void add_dropped_range(std::int64_t source, std::uint64_t first_sequence, std::uint64_t last_sequence);
+  void add_dropped_range(std::int64_t source, std::uint64_t first_sequence,
+                         std::uint64_t last_sequence);
   // Drops the source's oldest events until `byte_count` is freed.
   void drop_events(std::int64_t source, std::int64_t byte_count);
 

@@ -93,7 +93,8 @@ bool HistoryEraser::is_listed(ObjectId character, std::string_view key,
     if (city_->is_exact || time_us != 0 || entry->second >= city_->time_us) return true;
     spdlog::warn(
         "the erasure of character {} at {} may be of an earlier world, and is not applied; repeat "
-        "`erase` if it is of this one", to_number(character), format_time(entry->second));
+        "`erase` if it is of this one",
+        to_number(character), format_time(entry->second));
   }
   return false;
 }

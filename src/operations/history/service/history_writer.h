@@ -99,7 +99,8 @@ class HistoryWriter {
   HistoryEraser eraser_{database_};
   std::int64_t movement_byte_count_;
   std::uint64_t last_sequence_;
-  bool has_unchecked_totals_ = database_.query_integer("SELECT count(*) FROM unchecked_totals") != 0;
+  bool has_unchecked_totals_ =
+      database_.query_integer("SELECT count(*) FROM unchecked_totals") != 0;
   bool is_in_transaction_ = false;
 };
 

@@ -136,8 +136,7 @@ void Indexer::consume_entry(ShardId shard, const StreamElement& element,
   if (element.index == cursor.log_index) check_last_record(shard, record);
   const bool is_new = element.index > cursor.log_index;
   state.authority.set_operation_observer(
-      is_new ? extractor_.make_observer(record.session_record().batch())
-             : OperationObserver());
+      is_new ? extractor_.make_observer(record.session_record().batch()) : OperationObserver());
   const LogIndex previous_index = state.get_index();
   // Only a gap lets a shard pass a record that it depends on. That gap then follows this record,
   // and all that was read before it, whatever their clocks say.
@@ -190,7 +189,9 @@ void Indexer::add_opening_totals() {
   const auto is_reached = [&](const auto& cursor) {
     return state_.get_shard(cursor.first).get_index() == cursor.second.log_index;
   };
-  if (!writer_.has_unchecked_totals() || cursors_.empty() || !std::ranges::all_of(cursors_, is_reached)) return;
+  if (!writer_.has_unchecked_totals() || cursors_.empty() ||
+      !std::ranges::all_of(cursors_, is_reached))
+    return;
   std::optional<Entry> entry = writer_.take_opening_totals(state_);
   if (!entry) return;
   entry->log_id = state_.get_shard({}).log_id;

@@ -17,7 +17,8 @@ std::optional<Entry> compute_opening_totals(Database& database, const CityState&
   for (const proto::Message& message : snapshot.get_messages())
     balance += static_cast<std::uint64_t>(message.amount());
   Statement rows = database.prepare(
-      "SELECT iif(name = 'transfer.delete', -1, 1), balance, quantity FROM entries WHERE is_transfer "
+      "SELECT iif(name = 'transfer.delete', -1, 1), balance, quantity FROM entries WHERE "
+      "is_transfer "
       "AND name IN ('transfer.create', 'transfer.mint', 'transfer.delete')");
   while (rows.step()) {
     balance -= rows.get_integer<std::uint64_t>(0) * rows.get_integer<std::uint64_t>(1);

@@ -7,9 +7,10 @@
 
 namespace nimbara::history {
 
-// Returns a `transfer.mint` with the cash and units that `city` has beyond the totals of `database`,
-// without its log position and time. Both are at the same consistent cut. Returns no value if the
-// totals agree, or if a gap may explain the difference.
-[[nodiscard]] std::optional<Entry> compute_opening_totals(Database& database, const CityState& city);
+// Returns a `transfer.mint` with the cash and units that `city` has beyond the totals of
+// `database`, without its log position and time. Both are at the same consistent cut. Returns no
+// value if the totals agree, or if a gap may explain the difference.
+[[nodiscard]] std::optional<Entry> compute_opening_totals(Database& database,
+                                                          const CityState& city);
 
 }  // namespace nimbara::history

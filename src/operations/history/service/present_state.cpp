@@ -1,7 +1,7 @@
 #include "operations/history/service/present_state.h"
 
-#include "operations/history/service/provisional_history.h"
 #include "operations/history/service/entry_extractor.h"
+#include "operations/history/service/provisional_history.h"
 
 namespace nimbara::history {
 namespace {
@@ -28,7 +28,9 @@ PresentState::PresentState(Environment& environment, const CityFollower& ordered
   follower_.ignore_silent_shards(ordered_follower);
 }
 
-void PresentState::start_indexer(storage::FileSystem& file_system, const std::filesystem::path& history_directory, const Retention& retention) {
+void PresentState::start_indexer(storage::FileSystem& file_system,
+                                 const std::filesystem::path& history_directory,
+                                 const Retention& retention) {
   create_provisional_database(history_directory);
   indexer_.emplace(file_system, get_provisional_directory(history_directory), retention, state_);
   indexer_->adopt_state();

@@ -2,8 +2,8 @@
 //
 // The history stops at an import whose source record it can't read while that shard is down. This
 // copy continues from there, so that the staff tools work in the other districts. It is no
-// consistent cut: an object that has crossed the border of a stopped district may be in two shards, or
-// in none.
+// consistent cut: an object that has crossed the border of a stopped district may be in two shards,
+// or in none.
 #pragma once
 
 #include "operations/history/database/entry.h"
@@ -20,7 +20,8 @@ class PresentState final : private LogConsumer {
   [[nodiscard]] CityFollower& get_follower() { return follower_; }
   [[nodiscard]] CityState& get_state() { return state_; }
   // Writes the later entries to a new provisional database. The history must have committed.
-  void start_indexer(storage::FileSystem& file_system, const std::filesystem::path& history_directory, const Retention& retention);
+  void start_indexer(storage::FileSystem& file_system,
+                     const std::filesystem::path& history_directory, const Retention& retention);
   // Returns null before start_indexer.
   [[nodiscard]] Indexer* find_indexer() { return indexer_ ? &*indexer_ : nullptr; }
   // Returns the `staff_outcome` events since the last call, without sequences.

@@ -33,7 +33,8 @@ std::vector<Entry> select_provisional_entries(std::vector<Entry> entries,
   for (const ShardProgress& shard : progress) indexes[shard.shard] = shard.log_index;
   for (const Entry& entry : ordered_entries)
     indexes[entry.shard] = std::max(indexes[entry.shard], entry.log_index);
-  std::erase_if(entries, [&](const Entry& entry) { return entry.log_index <= indexes[entry.shard]; });
+  std::erase_if(entries,
+                [&](const Entry& entry) { return entry.log_index <= indexes[entry.shard]; });
   for (Entry& entry : entries) {
     entry.is_provisional = true;
     entry.stash_totals.clear();  // They lack the earlier entries.
@@ -95,7 +96,8 @@ Scene read_present_scene(const HistoryReader& reader, const SceneQuery& query) {
   Scene later = query_provisional_database(
       reader, [&](const HistoryReader& provisional) { return provisional.read_scene(query); });
   Scene scene = reader.read_scene(query);
-  scene.provisional_entries = select_provisional_entries(std::move(later.entries), {}, scene.entries);
+  scene.provisional_entries =
+      select_provisional_entries(std::move(later.entries), {}, scene.entries);
   append_later_tracks(std::move(later.tracks), scene.tracks);
   return scene;
 }

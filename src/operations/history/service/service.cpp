@@ -5,12 +5,12 @@
 #include <future>
 
 #include "monitoring/metrics_server.h"
-#include "operations/history/service/provisional_history.h"
 #include "operations/history/database/schema.h"
 #include "operations/history/database/time_text.h"
 #include "operations/history/follower/follower_process.h"
 #include "operations/history/service/indexer.h"
 #include "operations/history/service/present_state.h"
+#include "operations/history/service/provisional_history.h"
 #include "storage/posix_file_system.h"
 
 namespace nimbara::history {
@@ -219,7 +219,8 @@ class HistoryService::Implementation final : public FollowerProcess {
     if (present_ && !purge_ && follower_.is_stalled() && find_provisional_indexer() == nullptr) {
       indexer_.commit();
       present_->start_indexer(file_system_, options_.directory, options_.configuration.retention);
-      find_provisional_indexer()->get_writer().apply_erasures(history::read_erasure_list(options_.erasure_file));
+      find_provisional_indexer()->get_writer().apply_erasures(
+          history::read_erasure_list(options_.erasure_file));
     }
     // The two followers poll at different times, so the copy pauses to be reached.
     if (!present_ ||
@@ -247,7 +248,8 @@ class HistoryService::Implementation final : public FollowerProcess {
   void update_webhook_starts() {
     for (ShardId shard{}; to_number(shard) < follower_.get_shard_count();
          shard = get_successor(shard)) {
-      if (!webhook_starts_.record_index(shard, follower_.get_initial_replica_index(shard))) continue;
+      if (!webhook_starts_.record_index(shard, follower_.get_initial_replica_index(shard)))
+        continue;
       for (WebhookSender& webhook : webhooks_)
         webhook.set_start(webhook_starts_.get_start(webhook.get_status().name));
     }
@@ -311,7 +313,8 @@ class HistoryService::Implementation final : public FollowerProcess {
     if (purge_) return deferred_erasures_.insert(list.begin(), list.end());
     for (const auto& [character, time_us] : list) {
       indexer_.get_writer().erase_character(character.id);
-      if (Indexer* provisional = find_provisional_indexer()) provisional->get_writer().erase_character(character.id);
+      if (Indexer* provisional = find_provisional_indexer())
+        provisional->get_writer().erase_character(character.id);
     }
     commit();
   }

@@ -41,12 +41,14 @@ std::string get_url_part(const CurlPointer<CURLU>& url, CURLUPart part) {
 
 // A path without a version gets version 6. Before version 8, Retry-After is in milliseconds.
 void select_discord_version(const CurlPointer<CURLU>& url) {
-  const std::string path = std::regex_replace(get_url_part(url, CURLUPART_PATH),
-                                              std::regex("^/api(/v[0-7])?/webhooks/"), "/api/v10/webhooks/");
+  const std::string path =
+      std::regex_replace(get_url_part(url, CURLUPART_PATH), std::regex("^/api(/v[0-7])?/webhooks/"),
+                         "/api/v10/webhooks/");
   load_curl().url_set(url.get(), CURLUPART_PATH, path.c_str(), 0);
 }
 
-WebhookStatusError::Cause classify_status(WebhookFormat format, long status_code, bool has_retry_after) {
+WebhookStatusError::Cause classify_status(WebhookFormat format, long status_code,
+                                          bool has_retry_after) {
   using enum WebhookStatusError::Cause;
   if (status_code == 413) return has_retry_after ? other : body;  // RFC 9110, section 15.5.14.
   if (format != WebhookFormat::discord) return other;
@@ -147,7 +149,8 @@ WebhookStatusError WebhookClient::make_status_error(long status_code) const {
   if (!text.empty()) message += ": " + format_json(text.substr(0, max_error_text_byte_count));
   curl_off_t retry_after_s = 0;
   load_curl().easy_getinfo(handle_.get(), CURLINFO_RETRY_AFTER, &retry_after_s);
-  return {message, classify_status(format_, status_code, retry_after_s > 0), 1s * std::clamp<curl_off_t>(retry_after_s, 0, max_retry_after_s)};
+  return {message, classify_status(format_, status_code, retry_after_s > 0),
+          1s * std::clamp<curl_off_t>(retry_after_s, 0, max_retry_after_s)};
 }
 
 }  // namespace nimbara::history

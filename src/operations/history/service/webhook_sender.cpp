@@ -84,7 +84,8 @@ WebhookSender::WebhookSender(WebhookOptions options, HistoryReader reader,
                              std::uint64_t delivered_sequence, WebhookStart start)
     : options_(std::move(options)),
       reader_(std::move(reader)),
-      status_{options_.name, delivered_sequence}, start_(std::move(start)) {
+      status_{options_.name, delivered_sequence},
+      start_(std::move(start)) {
   std::ignore = load_curl();  // Throws here instead of on the thread.
   thread_ = std::jthread([this](const std::stop_token& stop) { run_deliveries(stop); });
 }
@@ -144,8 +145,9 @@ void WebhookSender::run_deliveries(const std::stop_token& stop) {
       const auto* status_error = dynamic_cast<const WebhookStatusError*>(&error);
       const Cause cause = status_error == nullptr ? Cause::other : status_error->get_cause();
       if (cause == Cause::url) {
-        const std::string message = fmt::format(
-            "{}; Discord has no such webhook, so correct `url` and restart the console", error.what());
+        const std::string message =
+            fmt::format("{}; Discord has no such webhook, so correct `url` and restart the console",
+                        error.what());
         spdlog::error("webhook '{}': {}", options_.name, message);
         lock.lock();
         status_.last_error = message;

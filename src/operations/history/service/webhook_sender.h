@@ -22,7 +22,8 @@ struct WebhookStatus {
 // reduces a body that the receiver refuses for its size or content.
 class WebhookSender {
  public:
-  WebhookSender(WebhookOptions options, HistoryReader reader, std::uint64_t delivered_sequence, WebhookStart start);
+  WebhookSender(WebhookOptions options, HistoryReader reader, std::uint64_t delivered_sequence,
+                WebhookStart start);
 
   // These are thread-safe. Call set_start before the commit of the entries that it concerns.
   void set_start(const WebhookStart& start);
