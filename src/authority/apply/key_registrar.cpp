@@ -7,6 +7,7 @@
 #include "authority/editor/initial_world.h"
 #include "core/limits.h"
 #include "protocol/codec/accounts.h"
+#include "protocol/codec/conversions.h"
 #include "protocol/codec/districts.h"
 #include "protocol/codec/rules.h"
 
@@ -165,6 +166,8 @@ Object& KeyRegistrar::register_character(const proto::ClaimKey& claim) {
                     max_object_counter);
   }
   Object registered = make_registered_character(*metadata_.definition, metadata_.last_counter + 1);
+  if (claim.has_pose() && Rules{metadata_.rules_version}.has_user_directory)
+    registered.pose = from_proto(claim.pose());
   auto data = std::make_shared<proto::ObjectData>(*registered.data);
   data->mutable_public_state()->append(claim.public_state());
   data->mutable_controller_state()->append(claim.controller_state());

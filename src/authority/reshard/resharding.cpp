@@ -114,6 +114,15 @@ class RootPlacement {
   HashMap<ObjectId, ShardId> shards_;
 };
 
+void place_console_characters(ObjectStore& store, const proto::WorldDefinition& definition) {
+  std::vector<Object> characters;
+  for (const Object& object : store.get_elements()) {
+    if (const std::optional<Pose> pose = find_console_pose(definition, object.data->unique_key()))
+      characters.emplace_back(object).pose = *pose;
+  }
+  for (Object& character : characters) store.put(std::move(character));
+}
+
 void distribute_objects(const ObjectStore& store, const RootPlacement& placement, States& states) {
   std::vector<IndexSet> indexes(states.size());
   for (IndexSet& index_set : indexes) index_set.install_definition(states.front().definition());
@@ -160,6 +169,7 @@ States reshard_city(std::span<const Authority* const> shards, std::size_t shard_
   NIMBARA_CHECK(shard_count >= 1 && shard_count <= max_shard_count, "shard_count is out of range");
   MergedCity city = merge_city(shards);
   States states = make_empty_states(city, shard_count);
+  place_console_characters(city.store, states.front().definition());
   const RootPlacement placement(city.store, states.front().definition());
   distribute_objects(city.store, placement, states);
   distribute_messages(std::move(city.messages), placement, states);

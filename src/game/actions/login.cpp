@@ -4,6 +4,7 @@
 #include "game/space/motion.h"
 #include "game/transaction/objects.h"
 #include "protocol/codec/accounts.h"
+#include "protocol/codec/districts.h"
 
 namespace nimbara::game {
 namespace {
@@ -45,9 +46,10 @@ void log_in(Transaction& transaction, std::uint64_t nonce, bool is_service, std:
   transaction.change_login(nonce, ticket);
   if (character.is_lent()) return;  // It is online already.
   // Even an unchanged pose: the log needs it for area events if `on_login` teleports.
-  transaction.set_pose(
-      character.id, character.pose,
-      encode_motion({.body = get_packed_body(character.motion_state)}, character.pose));
+  const Pose pose = find_console_pose(transaction.get_definition(), character.data->unique_key())
+                        .value_or(character.pose);
+  transaction.set_pose(character.id, pose,
+                       encode_motion({.body = get_packed_body(character.motion_state)}, pose));
   set_guest_name(transaction, character);
   if (!is_service) {
     if (ticket != 0 && transaction.get_definition().player_limits().max_player_count() != 0)

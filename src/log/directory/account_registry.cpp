@@ -3,6 +3,7 @@
 #include "authority/state/cut_verification.h"
 #include "log/directory/account_characters.h"
 #include "protocol/codec/accounts.h"
+#include "protocol/codec/conversions.h"
 #include "protocol/codec/districts.h"
 #include "protocol/content.pb.h"
 
@@ -150,6 +151,8 @@ bool AccountRegistry::create_character(const proto::AccountRequest& request,
   *record.mutable_claim_key() =
       add_character(row, account, creation_id, *metadata.definition, now_us);
   record.mutable_claim_key()->set_public_state(request.creation().public_state());
+  if (const auto pose = find_console_pose(*metadata.definition, record.claim_key().key()))
+    *record.mutable_claim_key()->mutable_pose() = to_proto(*pose);
   users_.propose_change(account, std::move(record));
   return false;
 }

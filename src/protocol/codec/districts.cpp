@@ -1,7 +1,9 @@
 #include "protocol/codec/districts.h"
 
 #include <algorithm>
+#include <numeric>
 
+#include "protocol/codec/accounts.h"
 #include "protocol/codec/conversions.h"
 #include "protocol/codec/partition_map.h"
 
@@ -34,6 +36,19 @@ Rectangle get_district_area(const proto::WorldDefinition& definition, ShardId sh
 
 Rectangle get_own_area(const proto::WorldDefinition& definition) {
   return get_district_area(definition, ShardId{definition.shard()});
+}
+
+std::optional<Pose> find_console_pose(const proto::WorldDefinition& definition,
+                                      std::string_view key) {
+  const std::optional<AccountKey> parsed = parse_account_key(key);
+  if (get_shard_count(definition) == 1 || !parsed ||
+      !parsed->account.starts_with(console_account_prefix)) {
+    return std::nullopt;
+  }
+  const Rectangle area = intersect_rectangles(get_district_area(definition, directory_shard),
+                                              from_proto(definition.bounds()));
+  return Pose{.position = {std::midpoint(area.min_x, area.max_x),
+                           std::midpoint(area.min_y, area.max_y)}};
 }
 
 std::vector<ShardId> find_nearby_districts(const proto::WorldDefinition& definition,

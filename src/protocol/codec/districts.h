@@ -1,6 +1,8 @@
 // Which shard serves which part of the city.
 #pragma once
 
+#include <optional>
+#include <string_view>
 #include <vector>
 
 #include "core/geometry.h"
@@ -43,6 +45,11 @@ inline constexpr ShardId directory_shard{0};
 
 // Returns the area of definition.shard: whole_area in a city with one shard.
 [[nodiscard]] Rectangle get_own_area(const proto::WorldDefinition& definition);
+
+// A console's character issues every staff command, so it must need no shard but directory_shard.
+// Returns a pose in that district, unless `key` is that of another object or the city has one shard.
+[[nodiscard]] std::optional<Pose> find_console_pose(const proto::WorldDefinition& definition,
+                                                    std::string_view key);
 
 // Returns the shards whose area is within `margin` of `area`, in ascending order.
 [[nodiscard]] std::vector<ShardId> find_nearby_districts(const proto::WorldDefinition& definition,

@@ -82,6 +82,16 @@ TEST_F(ReshardingTest, KeepsOneCopyOfEachGroupInAnOutbox) {
   EXPECT_THAT(get_result_state().tombstones(), testing::IsEmpty());
 }
 
+TEST_F(ReshardingTest, PutsTheConsolesCharacterInTheFirstDistrict) {
+  merge_state(0, R"(objects { id: 90 epoch: 1 pose { position { x: 8000000 } }
+                              data { unique_key: "account:console:1" } })");
+
+  const Authority& first_shard = change_shard_count(2)[0];
+  ASSERT_TRUE(first_shard.get_store().contains(ObjectId{90}));
+  EXPECT_EQ(first_shard.find_foreign_district(first_shard.get_store().get(ObjectId{90})),
+            std::nullopt);
+}
+
 TEST_F(ReshardingTest, KeepsEachMessageOnceAndInOrder) {
   shards[0].seal_group(2, 1);
   deliver_outbox(0, 1);
