@@ -20,6 +20,12 @@ using ActionBuilder = proto::Action (*)(Backend&, const ApiRequest&);
 
 constexpr std::int64_t permanent_ban_expiry_us = 7'258'118'400'000'000;  // The year 2200.
 
+const proto::Pose* find_destination(const proto::Action& action) {
+  if (action.staff().has_teleport()) return &action.staff().teleport();
+  if (action.has_teleport()) return &action.teleport();
+  return action.create_object().has_pose() ? &action.create_object().pose() : nullptr;
+}
+
 std::int64_t submit_action(Backend& backend, const ApiRequest& request,
                            const std::function<void(Operation&)>& set_action) {
   // A repeated request does not resolve its names again: the first may have deleted the object.
@@ -44,13 +50,15 @@ std::int64_t submit_action(Backend& backend, const ApiRequest& request,
     throw std::invalid_argument(
         fmt::format("the action has {} bytes; the limit is {}", size, game::max_action_byte_count));
   }
+  const auto probe = [&](ShardId shard) {
+    return probe_shard(backend.gateway_addresses, backend.read_token_secret(), shard);
+  };
   // Unlike a staff command, such an action would block the later ones until its target answers.
-  if (!operation.action.has_staff() && operation.action.target() != 0) {
-    backend.city.await_object_shard(
-        ObjectId{operation.action.target()}, request.deadline, [&](ShardId shard) {
-          return probe_shard(backend.gateway_addresses, backend.read_token_secret(), shard);
-        });
-  }
+  if (!operation.action.has_staff() && operation.action.target() != 0)
+    backend.city.await_object_shard(ObjectId{operation.action.target()}, request.deadline, probe);
+  // Nothing can take an object back that is on its way to a stopped district.
+  if (const proto::Pose* destination = find_destination(operation.action))
+    backend.city.await_district(from_proto(*destination).position, request.deadline, probe);
   return backend.sender.submit_operation(operation, request.deadline);
 }
 

@@ -17,6 +17,7 @@
 #include "operations/history/database/value_json.h"
 #include "operations/history/follower/city_state.h"
 #include "protocol/codec/accounts.h"
+#include "protocol/codec/districts.h"
 
 namespace nimbara::console {
 namespace {
@@ -156,31 +157,34 @@ void CityReader::require_reachable_city() const {
   });
 }
 
-std::optional<ShardId> CityReader::find_unreachable_shard(ObjectId id) const {
+std::optional<ShardId> CityReader::find_unreachable_shard(const ShardLocator& locate_shard) const {
   const history::ServiceStatus status = service_->get_status();
   // A console that is cut off from every shard may still reach a gateway.
   const auto reachable_count = std::ranges::count_if(status.shards, &ShardStatus::is_reachable);
   if (reachable_count == 0 || reachable_count == std::ssize(status.shards)) return std::nullopt;
-  const auto located = service_->find_object(id);
+  std::optional<ShardId> located;
+  service_->read_present_state(
+      [&](const history::CityState& state) { located = locate_shard(state); });
   // A console that has started during the outage lacks that shard's objects.
   const auto unreachable_shard =
       std::ranges::find(status.shards, false, &ShardStatus::is_reachable);
   const std::size_t shard =
-      located ? to_number(located->shard)
+      located ? to_number(*located)
               : static_cast<std::size_t>(unreachable_shard - status.shards.begin());
   if (shard >= status.shards.size() || status.shards[shard].is_reachable) return std::nullopt;
   return static_cast<ShardId>(shard);
 }
 
-std::optional<ShardId> CityReader::find_shard_without_node(ObjectId id) const {
+std::optional<ShardId> CityReader::find_shard_without_node(const ShardLocator& locate_shard) const {
   const auto has_node = [](const history::CityState::Shard& shard) {
     return std::ranges::any_of(shard.authority.get_metadata().sessions,
                                [](const auto& session) { return !session.second.is_closed(); });
   };
   std::optional<ShardId> result;
   service_->read_present_state([&](const history::CityState& state) {
-    const std::optional<ShardId> shard = state.locate_object(id);
-    if (shard && !has_node(state.get_shards().at(to_number(*shard))) &&
+    const std::optional<ShardId> shard = locate_shard(state);
+    if (shard && to_number(*shard) < state.get_shards().size() &&
+        !has_node(state.get_shards()[to_number(*shard)]) &&
         std::ranges::any_of(state.get_shards(), has_node)) {
       result = shard;
     }
@@ -190,10 +194,26 @@ std::optional<ShardId> CityReader::find_shard_without_node(ObjectId id) const {
 
 void CityReader::await_object_shard(ObjectId id, Instant deadline,
                                     const std::function<bool(ShardId)>& probe_shard) const {
+  await_shard([=](const history::CityState& state) { return state.locate_object(id); }, deadline,
+              probe_shard);
+}
+
+void CityReader::await_district(Vector3 position, Instant deadline,
+                                const std::function<bool(ShardId)>& probe_shard) const {
+  const auto locate_shard = [=](const history::CityState& state) -> std::optional<ShardId> {
+    const proto::WorldDefinition* definition = state.find_definition();
+    if (definition == nullptr) return std::nullopt;
+    return find_district(*definition, position);
+  };
+  await_shard(locate_shard, deadline, probe_shard);
+}
+
+void CityReader::await_shard(const ShardLocator& locate_shard, Instant deadline,
+                             const std::function<bool(ShardId)>& probe_shard) const {
   outage_barrier_.await_conditions(*service_);
   for (Instant next_probe_time;; std::this_thread::sleep_for(reachability_poll_interval)) {
     const Instant now = Instant::clock::now();
-    if (const auto unreachable_shard = find_unreachable_shard(id)) {
+    if (const auto unreachable_shard = find_unreachable_shard(locate_shard)) {
       if (now >= deadline)
         require_reachable_shard(service_->get_status(), to_number(*unreachable_shard));
       if (now < next_probe_time) continue;
@@ -201,7 +221,7 @@ void CityReader::await_object_shard(ObjectId id, Instant deadline,
       next_probe_time = now + shard_probe_interval;
       continue;
     }
-    const std::optional<ShardId> shard = find_shard_without_node(id);
+    const std::optional<ShardId> shard = find_shard_without_node(locate_shard);
     if (!shard) return;
     if (now >= deadline) {
       throw ApiError(ErrorStatus::unavailable,

@@ -71,6 +71,9 @@ class CityReader {
   // gateways. Throws ApiError at `deadline`.
   void await_object_shard(ObjectId id, Instant deadline,
                           const std::function<bool(ShardId)>& probe_shard) const;
+  // Likewise for the district of `position`.
+  void await_district(Vector3 position, Instant deadline,
+                      const std::function<bool(ShardId)>& probe_shard) const;
   [[nodiscard]] bool has_applied_action(ObjectId actor, std::uint64_t action_sequence) const;
   // Makes get_object wait until the state has that action, whose result the caller reports.
   void expect_action(ObjectId actor, std::uint64_t action_sequence) const;
@@ -79,9 +82,16 @@ class CityReader {
   void expect_node_outage(ShardId shard, LogIndex index) const;
 
  private:
-  // Both return the shard that may have `id`, if it is in that state and another shard is not.
-  [[nodiscard]] std::optional<ShardId> find_unreachable_shard(ObjectId id) const;
-  [[nodiscard]] std::optional<ShardId> find_shard_without_node(ObjectId id) const;
+  // Returns nothing if any shard may be the one.
+  using ShardLocator = std::function<std::optional<ShardId>(const history::CityState&)>;
+
+  void await_shard(const ShardLocator& locate_shard, Instant deadline,
+                   const std::function<bool(ShardId)>& probe_shard) const;
+  // Both return the located shard, if it is in that state and another shard is not.
+  [[nodiscard]] std::optional<ShardId> find_unreachable_shard(
+      const ShardLocator& locate_shard) const;
+  [[nodiscard]] std::optional<ShardId> find_shard_without_node(
+      const ShardLocator& locate_shard) const;
   // While only shard 0 is down, no user changes, so its last known state suffices.
   void require_recent_users() const;
   [[nodiscard]] ObjectId find_key_owner(const std::string& key) const;
