@@ -60,7 +60,7 @@ bool check_shared_credential(const std::filesystem::path& credentials_root,
     if (!shared_name || (name != *shared_name && name != net::get_role_name(role))) continue;
     if (role == Role::replica) {
       throw std::runtime_error(
-          "the replicas' credential can't be revoked; restore a backup into a new cluster");
+          "the replicas' credential can't be revoked by name; replace the certificate authority");
     }
     if (name == *shared_name) return true;
     throw std::runtime_error(fmt::format("'{}' is a role; the credential in {} is named '{}'", name,

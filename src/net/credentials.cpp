@@ -179,12 +179,14 @@ Credentials issue_credentials(const fs::path& directory, Role role, const std::s
         fmt::format("a credential named '{}' was issued before; choose another name", name));
   }
   const fs::path authority_directory = directory / authority_directory_name;
+  // The certificate of a former authority may follow, which the machine then trusts too.
+  const std::string trusted_certificates = read_file(authority_directory / certificate_file_name);
   const CertifiedKey authority{
       parse_private_key(read_file(authority_directory / private_key_file_name)),
-      parse_certificate(read_file(authority_directory / certificate_file_name))};
+      parse_certificate(trusted_certificates)};
   const CertifiedKey subject = issue_certificate(get_role_name(role), name, &authority);
   Credentials credentials{.identity = {role, name},
-                          .authority_certificate = encode_certificate(authority),
+                          .authority_certificate = trusted_certificates,
                           .certificate = encode_certificate(subject),
                           .private_key = encode_key(subject)};
   if (has_token_secret(role))

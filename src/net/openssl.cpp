@@ -105,9 +105,18 @@ OpenSslPointer<SSL_CTX> make_tls_context(const Credentials& credentials) {
                 "select the cipher");
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
 
-  const auto authority = parse_certificate(credentials.authority_certificate);
-  check_openssl(X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority.get()) == 1,
-                "trust the authority certificate");
+  // There are two authorities while one replaces the other.
+  const auto authorities = open_string(credentials.authority_certificate);
+  OpenSslPointer<X509> authority(PEM_read_bio_X509_AUX(authorities.get(), nullptr, nullptr, nullptr));
+  check_openssl(authority != nullptr, "parse a PEM certificate");
+  while (authority != nullptr) {
+    check_openssl(X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority.get()) == 1,
+                  "trust the authority certificate");
+    authority.reset(PEM_read_bio_X509_AUX(authorities.get(), nullptr, nullptr, nullptr));
+  }
+  check_openssl(ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE,
+                "parse a further PEM certificate of the authority file");
+  ERR_clear_error();
   const auto certificate = parse_certificate(credentials.certificate);
   check_openssl(SSL_CTX_use_certificate(context, certificate.get()) == 1, "use the certificate");
   check_openssl(

@@ -134,7 +134,7 @@ std::string Administration::find_proposal_error(const proto::Record& record,
   for (const ConnectionId connection : peers_.collect_connections()) {
     const PeerIdentity& identity = peers_.find_peer(connection)->identity;
     if (identity.role == Role::replica && identity.credential_name == name)
-      return "the replicas' credential can't be revoked; restore a backup into a new cluster";
+      return "the replicas' credential can't be revoked by name; replace the certificate authority";
   }
   return {};
 }
