@@ -25,3 +25,16 @@ can carry the load, and the pool replaces at most two nodes per district.
 **Tests.** `districts/isolated_node`.
 
 **Cost.** One heartbeat field. An isolated node is idle, although it could serve areas away from that border.
+
+## Without capacity, it kept the border
+
+**Cause.** The first bound preferred a border that stalls without limit to a slower clock.
+
+**Fix.** The areas also move if at least half of the nodes remain, so the load of each at most doubles.
+
+**Still open.** If most nodes are cut off, all of them may be, and the areas would pile up on the last one without any
+gain. Exchanging only the border areas needs a constraint per area and node in the planner, which was not attempted.
+
+**Tests.** `LosesItsAreasAlthoughTheOtherNodeLacksCapacity`, and `KnownDefectIsolatedMajorityKeepsItsAreasWithoutCapacity`.
+
+**Cost.** The district's clock may slow until the pool sends a node.

@@ -5,4 +5,4 @@ were considered, but not implemented.
 
 | Defect | Test | What a fix needs |
 |---|---|---|
-| An [isolated node](node-cut-off-from-neighbour.md) keeps its border | `KnownDefectKeepsItsAreasIfNoNodeHasCapacity` | Moving all its areas would overload the district. The planner would have to exchange border areas for inner ones, but has no constraint per area and node. |
+| An [isolated node](node-cut-off-from-neighbour.md) keeps its border | `KnownDefectIsolatedMajorityKeepsItsAreasWithoutCapacity` | Moving all its areas would overload the district. The planner would have to exchange border areas for inner ones, but has no constraint per area and node. |

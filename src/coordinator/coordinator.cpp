@@ -182,7 +182,8 @@ Coordinator::Roster Coordinator::make_roster() const {
   return roster;
 }
 
-// An isolated node serves on if its areas would overload the others: it stalls only a border.
+// A stalled border is worse than a clock at half its rate. So an isolated node serves on only if
+// fewer than half of the nodes would remain, and its areas would overload them.
 void Coordinator::exclude_isolated_nodes(Roster& roster) const {
   const std::set<SessionId>& isolated = get_isolated_sessions();
   // Nodes with equal links report a common fault, and its end, at slightly different times.
@@ -197,8 +198,9 @@ void Coordinator::exclude_isolated_nodes(Roster& roster) const {
     if (const proto::PartitionLoad* load = find_load(partition)) set_step_cost(*load, leaf);
     utilization += leaf.utilization;
   }
-  const auto has_capacity = [&](std::ptrdiff_t node_count) {
-    return utilization < overload_utilization * static_cast<double>(node_count);
+  const auto has_capacity = [&, ready_count = std::ssize(roster.receivers)](std::ptrdiff_t count) {
+    return utilization < overload_utilization * static_cast<double>(count) ||
+           (count > 0 && 2 * count >= ready_count);
   };
   const auto remaining_count = std::ranges::count_if(
       roster.receivers, [&](SessionId session) { return !isolated.contains(session); });

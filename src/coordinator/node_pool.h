@@ -34,6 +34,9 @@ class NodePool {
     proto::DistrictReport report;
     std::optional<Instant> report_time;
     std::map<std::uint64_t, Instant> arriving_nodes;  // The time of each placement, by nonce.
+    // These count only while it reports no node. Its replicas may then be unreachable for nodes.
+    std::vector<Instant> overdue_placement_times;  // Those nodes still dial it.
+    std::vector<Instant> move_times;
     std::optional<Instant> shortage_start_time;
     std::optional<Instant> excess_start_time;
 
@@ -41,8 +44,10 @@ class NodePool {
     [[nodiscard]] std::int64_t get_surplus() const;
   };
 
-  // Returns the district that needs a node most, of those that have reported within `max_age`.
-  [[nodiscard]] District* find_receiver(Instant now, Duration max_age);
+  enum class NodeSource : std::uint8_t { new_node, donor };
+
+  // Returns the district that needs a node most, of those that have reported recently.
+  [[nodiscard]] District* find_receiver(Instant now, NodeSource source);
   // Returns the district with the highest surplus, of those that can give up a node and keep one.
   [[nodiscard]] District* find_donor(Instant now);
   [[nodiscard]] ShardId get_shard(const District& district) const;

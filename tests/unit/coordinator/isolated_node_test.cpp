@@ -52,9 +52,21 @@ TEST_F(IsolatedNodePlanningTest, GetsNoAreaBackAfterShortReportsOfTheOtherNode) 
   }
 }
 
+TEST_F(IsolatedNodePlanningTest, LosesItsAreasAlthoughTheOtherNodeLacksCapacity) {
+  EXPECT_EQ(count_isolated_partitions(45ms), 0U);
+}
+
 // Expected to fail: a known issue of README.md.
-TEST_F(IsolatedNodePlanningTest, KnownDefectKeepsItsAreasIfNoNodeHasCapacity) {
-  const std::size_t partition_count = count_isolated_partitions(45ms);
+TEST_F(IsolatedNodePlanningTest, KnownDefectIsolatedMajorityKeepsItsAreasWithoutCapacity) {
+  for (const ObjectId id : add_objects(ObjectType::npc, 200, {})) script_costs[id] = 450us;
+  const std::vector<SessionId> sessions = start_world(3);
+  run_for(5s);
+  for (int second = 0; second < 10; ++second) {
+    for (const int index : {0, 1})
+      coordinator->record_shard_access(sessions[index], /*lacks_shard=*/true, now);
+    run_for(1s);
+  }
+  const std::size_t partition_count = count_partitions(sessions[0]) + count_partitions(sessions[1]);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(partition_count, 0U), "partition_count");
 }
 

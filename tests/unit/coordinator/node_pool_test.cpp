@@ -139,6 +139,22 @@ TEST_F(NodePoolTest, SendsASecondNodeToADistrictWithoutNodesIfTheFirstIsLost) {
   EXPECT_THAT(node_counts, ElementsAre(1, 1, 2, 1));
 }
 
+TEST_F(NodePoolTest, LimitsTheNodesForADistrictThatNoneReaches) {
+  node_counts = {10, 10, 10, 0};
+  lost_move_count = 4;
+
+  run_for(5s);
+  EXPECT_NE(pool.place_node(++last_nonce, now), ShardId{3});
+  run_for(6s);
+  EXPECT_EQ(pool.place_node(++last_nonce, now), ShardId{3});
+  run_for(8s);
+  EXPECT_EQ(move_count, 2);
+  run_for(20s);
+  EXPECT_EQ(move_count, 4);
+  run_for(3s);
+  EXPECT_GT(node_counts[3], 0U);
+}
+
 TEST_F(NodePoolTest, SpreadsTheNodesThatJoinedOneDistrictUnlessTheyArePinned) {
   node_counts = {0, 40, 0, 0};
   is_pinned = true;
