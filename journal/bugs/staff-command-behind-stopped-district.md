@@ -11,8 +11,8 @@
   the target exists. Answering for players too: an attack would apply after an outage of any length, and a payment's
   cash would be unavailable for as long. A service character per district: it needs another console schema, and loses
   the order for a target that changes its district.
-- **Still open.** The console can't know which objects a script will read, and detects an outage only after a delay. Such
-  an action still blocks the later ones for 20 s (`open/invoke_waits_for_stopped_district.js`). A visible privileged
+- **Left open then.** The console can't know which objects a script will read, and detects an outage only after a delay. Such
+  an action still blocks the later ones for 20 s. A visible privileged
   player's commands wait like its other actions.
 - **Test.** `tests/system/reproductions/fixed/console/staff_command_waits_behind_stopped_district.js`.
 - **Cost.** A command, also a kick, now runs when its district returns instead of ending as `UNAVAILABLE`. A console that
@@ -20,3 +20,16 @@
 
 A model tester of the fix showed that a console that starts during the outage still sent such an `invoke`, since it lacks
 that shard's objects. An unknown target now waits too (`fixed/console/restarted_console_sends_blocking_invoke.js`).
+
+## Invokes and privileged players
+
+- **Fix for players.** A request now says that it is for a staff command, so the directory also answers a visible actor.
+- **Fix for invokes.** Actions apply in order, so the blocking one has to end. A leader tells its nodes while a linked shard
+  has been silent for 5 s. An action that has waited 1 s then ends as `UNAVAILABLE` if a staff command, or any action of a
+  service character, is queued behind it. It has changed nothing, and the order and the sequences stay.
+- **Rejected, by reasoning.** A shorter timeout without evidence of an outage would refuse orders on slow links or during a
+  failover, and a refusal uses up the idempotency key. A second service character for invokes leaves one invoke behind
+  another, and doubles the gap detection, the rollback and the restore of the staff log.
+- **Tests.** `fixed/console/invoke_waits_for_stopped_district.js` and `privileged_player_waits_for_stopped_district.js`.
+- **Cost.** Each blocking action still delays the later ones by 1 s, and by up to 5 s at the start of the outage. An invoke that
+  would have outlasted an outage of 5 to 20 s is refused if another operation follows it.

@@ -3,6 +3,7 @@
 
 #include <concepts>
 #include <map>
+#include <utility>
 
 #include "log_client/log_link.h"
 
@@ -57,6 +58,15 @@ class ShardLinkPool {
     for (auto& [shard, entry] : links_) {
       entry.update_addresses(get_replica_addresses(layout_, shard));
     }
+  }
+  // Replaces the addresses of one shard until the next install_layout.
+  void install_addresses(const proto::District& district) {
+    if (std::cmp_greater_equal(district.shard(), layout_.districts_size())) return;
+    const ShardId shard{district.shard()};
+    *layout_.mutable_districts(static_cast<int>(district.shard()))->mutable_replica_addresses() =
+        district.replica_addresses();
+    if (const auto entry = links_.find(shard); entry != links_.end())
+      entry->second.update_addresses(get_replica_addresses(layout_, shard));
   }
   // Has only the districts, the retired shards and the version.
   [[nodiscard]] const proto::WorldDefinition& get_layout() const { return layout_; }

@@ -45,6 +45,7 @@ class ShardLinks {
 
   // Returns false if a definition with a higher version is installed.
   [[nodiscard]] bool install_definition(const proto::WorldDefinition& definition);
+  void install_addresses(const proto::District& district) { pool_.install_addresses(district); }
   // Has only the districts and the version.
   [[nodiscard]] const proto::WorldDefinition& get_layout() const { return pool_.get_layout(); }
   [[nodiscard]] const GatewayTiming& get_timing() const { return timing_; }

@@ -16,15 +16,27 @@ std::set<std::string> to_set(const google::protobuf::RepeatedPtrField<std::strin
   return {addresses.begin(), addresses.end()};
 }
 
+bool has_moved(const proto::WorldDefinition& definition, ShardId shard,
+               const proto::DefinitionReport& report) {
+  const proto::District& district = definition.districts(static_cast<int>(to_number(shard)));
+  return !report.replica_addresses().empty() &&
+         to_set(report.replica_addresses()) != to_set(district.replica_addresses());
+}
+
 }  // namespace
 
 void DefinitionSync::handle_report(ConnectionId connection, ShardId shard,
                                    const proto::DefinitionReport& report) {
   const proto::WorldDefinition& definition = *authority_.get_metadata().definition;
   if (ShardId{definition.shard()} != directory_shard) {
-    if (shard == directory_shard && report.version() > definition.version() &&
-        !report.replica_addresses().empty() && !links_.request_link(directory_shard)) {
-      links_.install_directory_addresses(report.replica_addresses());
+    // Shard 0 answers with a new definition if this leader reaches it.
+    const bool is_needed = shard != directory_shard || (report.version() > definition.version() &&
+                                                        !links_.request_link(directory_shard));
+    if (is_needed && has_moved(definition, shard, report)) {
+      proto::District district;
+      district.set_shard(to_number(shard));
+      *district.mutable_replica_addresses() = report.replica_addresses();
+      links_.install_addresses(district);
     }
     return;
   }
@@ -85,12 +97,11 @@ Instant DefinitionSync::send_due_report(Instant now) {
   for (const proto::ReplicaStatus& replica : status.replicas()) {
     report.add_replica_addresses(replica.address());
   }
-  if (ShardId{definition.shard()} == directory_shard) {
-    save_addresses(directory_shard, report);
-    for (std::uint32_t shard = 1; shard < get_shard_count(definition); ++shard)
-      links_.send(ShardId{shard}, message);
-  } else {
-    links_.send(directory_shard, std::move(message));
+  const ShardId own_shard{definition.shard()};
+  if (own_shard == directory_shard) save_addresses(directory_shard, report);
+  const bool is_for_all = own_shard == directory_shard || has_moved(definition, own_shard, report);
+  for (std::uint32_t shard = 0; shard < (is_for_all ? get_shard_count(definition) : 1); ++shard) {
+    if (ShardId{shard} != own_shard) links_.send(ShardId{shard}, message);
   }
   return next_report_time_;
 }
@@ -98,11 +109,8 @@ Instant DefinitionSync::send_due_report(Instant now) {
 void DefinitionSync::save_addresses(ShardId shard, const proto::DefinitionReport& report) {
   const proto::WorldDefinition& current = *authority_.get_metadata().definition;
   const auto index = static_cast<int>(to_number(shard));
+  if (is_change_pending_ || !has_moved(current, shard, report)) return;
   const std::set<std::string> addresses = to_set(report.replica_addresses());
-  if (is_change_pending_ || addresses.empty() ||
-      addresses == to_set(current.districts(index).replica_addresses())) {
-    return;
-  }
   proto::WorldDefinition definition = current;
   definition.set_version(current.version() + 1);
   definition.mutable_districts(index)->mutable_replica_addresses()->Assign(addresses.begin(),

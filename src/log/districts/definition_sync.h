@@ -11,7 +11,8 @@ namespace nimbara::shard {
 // addresses as a new version, and answers as soon as it has a newer definition. The
 // other shard refuses a definition that lacks a part of its own type history, and copies
 // the chunks of its levels first. Shard 0 reports its own members, for a shard that has missed
-// their move.
+// their move. Another shard reports its members to all while its definition lacks them, because
+// shard 0 may be down.
 class DefinitionSync {
  public:
   DefinitionSync(const Authority& authority, const RecordLog& log, ShardLinks& links,

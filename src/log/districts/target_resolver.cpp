@@ -106,13 +106,14 @@ std::optional<proto::TargetResolution> order_colocation(const proto::WorldDefini
   return resolution;
 }
 
-// The only one-sided action of a hidden actor, such as a service character, is a staff command. It
-// needs only the target's kind, and no rule deletes an account's character, so the key directory
-// can answer for a shard that is down. A player's payment or attack still times out instead of
+// A staff command needs only the target's kind, and no rule deletes an account's character, so the
+// key directory can answer for a shard that is down. A hidden actor has no other one-sided action,
+// so its prefetches count too. A player's payment or attack still times out instead of
 // staying pending for the whole outage.
 bool can_answer_from_directory(const KeyIndex& keys, const proto::TargetQuery& query) {
   const ObjectId target{query.request().target()};
-  return !query.request().needs_colocation() && !query.actor().has_extent() &&
+  return !query.request().needs_colocation() &&
+         (query.request().is_staff_command() || !query.actor().has_extent()) &&
          keys.has_key(target) && keys.get_key(target).starts_with(account_key_prefix);
 }
 

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration ping_interval = 100ms;
 // Longer than most leader changes of the other shard.
 constexpr Duration silence_threshold = 700ms;
+constexpr Duration max_failover_duration = 5s;
 constexpr ShardLinkTimeouts timeouts{.idle_timeout = 60s, .silence_timeout = 3s};
 // Messages other than imports are repeated by their senders, and imports have their own window.
 constexpr std::size_t max_queued_byte_count = std::size_t{8} << 20U;
@@ -126,6 +127,13 @@ bool ShardLinks::is_unreachable(ShardId shard) {
              (answered_shards_.contains(shard) ? silence_threshold : timeouts.silence_timeout);
 }
 
+bool ShardLinks::has_stopped_shard() const {
+  return std::ranges::any_of(pool_.get_links(), [&](const auto& entry) {
+    return fenced_shards_.contains(entry.first) ||
+           environment_.get_time() - entry.second.message_time >= max_failover_duration;
+  });
+}
+
 void ShardLinks::send(ShardId shard, proto::ShardMessage message) {
   if (request_link(shard)) send_on_link(pool_.get_links().at(shard), std::move(message));
 }
@@ -156,11 +164,17 @@ std::vector<ShardId> ShardLinks::collect_silent_shards() const {
   return shards;
 }
 
-void ShardLinks::install_directory_addresses(
-    const google::protobuf::RepeatedPtrField<std::string>& addresses) {
-  proto::WorldDefinition layout = pool_.get_layout();
-  *layout.mutable_districts(0)->mutable_replica_addresses() = addresses;
-  pool_.install_layout(layout);
+void ShardLinks::install_addresses(const proto::District& district) {
+  pool_.install_addresses(district);
+  proto::FromReplica message;
+  *message.mutable_moved_district() = district;
+  for (const ConnectionId connection : peers_.collect_connections()) {
+    const Peer* peer = peers_.find_peer(connection);
+    if (peer != nullptr && peer->has_sent_hello &&
+        (peer->identity.role == Role::gateway || peer->identity.role == Role::simulation)) {
+      peers_.send(connection, message);
+    }
+  }
 }
 
 Instant ShardLinks::poll() {

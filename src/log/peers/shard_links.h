@@ -47,6 +47,8 @@ class ShardLinks {
   // Dials if necessary. Returns whether the shard is fenced, or has been silent for longer than a
   // leader change or a first dial takes.
   [[nodiscard]] bool is_unreachable(ShardId shard);
+  // Returns whether a linked shard is fenced, or has been silent for longer than a failover.
+  [[nodiscard]] bool has_stopped_shard() const;
   // Drops an import unless request_link returns true, and another message unless can_send does.
   void send(ShardId shard, proto::ShardMessage message);
   // `connection` is one that the leader of `shard` has dialled.
@@ -64,9 +66,9 @@ class ShardLinks {
   [[nodiscard]] std::vector<ShardId> collect_linked_shards() const;
 
   void handle_definition_change() { pool_.install_layout(*authority_.get_metadata().definition); }
-  // Dials shard 0 at `addresses` until the next change of the definition.
-  void install_directory_addresses(
-      const google::protobuf::RepeatedPtrField<std::string>& addresses);
+  // This leader, its gateways and its nodes dial that shard at the addresses of `district` until
+  // the next change of the definition.
+  void install_addresses(const proto::District& district);
   [[nodiscard]] Instant poll();
   void close_links() {
     pool_.close_links();

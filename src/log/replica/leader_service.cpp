@@ -195,6 +195,8 @@ void LeaderService::handle_heartbeat(const Request& request) {
   message.mutable_heartbeat_reply()->set_world_time_us(proposer_.get_world_time_us(now));
   message.mutable_heartbeat_reply()->set_are_gateways_overloaded(
       lag_monitor_.are_gateways_overloaded());
+  message.mutable_heartbeat_reply()->set_has_stopped_shard(
+      districts_.get_links().has_stopped_shard());
   if (!sessions_.has_unsent_grants(session))
     message.mutable_heartbeat_reply()->set_granted_index(
         to_number(authority_.get_metadata().index));

@@ -36,9 +36,19 @@ void ActionWaitTracker::erase_later_waits(ObjectId actor) {
   if (entry->second.empty()) waits_.erase(entry);
 }
 
+void ActionWaitTracker::record_operation(ObjectId actor, std::uint64_t sequence) {
+  std::uint64_t& highest_sequence = operation_sequences_[actor];
+  highest_sequence = std::max(highest_sequence, sequence);
+}
+
 bool ActionWaitTracker::has_timed_out(ObjectId actor) {
   const Wait* wait = find_next_wait(actor);
-  return wait != nullptr && context_.environment.get_time() - wait->start_time >= party_timeout;
+  if (wait == nullptr) return false;
+  const auto operation = operation_sequences_.find(actor);
+  const bool is_blocking = context_.has_stopped_shard && operation != operation_sequences_.end() &&
+                           operation->second > get_next_sequence(actor);
+  return context_.environment.get_time() - wait->start_time >=
+         (is_blocking ? blocking_action_timeout : party_timeout);
 }
 
 void ActionWaitTracker::save_wait(ObjectId actor) { save_if_due(actor, min_saved_duration); }

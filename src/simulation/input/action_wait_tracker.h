@@ -9,6 +9,8 @@
 namespace nimbara::simulation {
 
 inline constexpr Duration party_timeout = 20s;
+// An action that needs only running shards has its parties by then.
+inline constexpr Duration blocking_action_timeout = 1s;
 
 class ActionWaitTracker {
  public:
@@ -20,7 +22,13 @@ class ActionWaitTracker {
   void finish_wait(ObjectId actor, std::uint64_t sequence);
   // Keeps only the wait of the actor's next action.
   void erase_later_waits(ObjectId actor);
-  void erase_waits(ObjectId actor) { waits_.erase(actor); }
+  void erase_waits(ObjectId actor) {
+    waits_.erase(actor);
+    operation_sequences_.erase(actor);
+  }
+  // An operation, such as a ban, is independent of the actions before it, but applies after them.
+  // While a shard is stopped, those therefore time out after blocking_action_timeout.
+  void record_operation(ObjectId actor, std::uint64_t sequence);
 
   // Both concern the actor's next action.
   [[nodiscard]] bool has_timed_out(ObjectId actor);
@@ -46,6 +54,7 @@ class ActionWaitTracker {
   SessionContext& context_;
   PartitionWriter& writer_;
   std::map<ObjectId, std::map<std::uint64_t, Wait>> waits_;  // By actor and sequence.
+  std::map<ObjectId, std::uint64_t> operation_sequences_;    // The highest of each actor.
   Instant poll_time_;
 };
 

@@ -41,7 +41,14 @@ std::optional<Pose> find_party_pose(PartitionWriter& writer, ObjectId id) {
   return object != nullptr ? std::optional(object->pose) : std::nullopt;
 }
 
-// Sets parsed.refusal and returns true if the actor's next action has waited for party_timeout.
+// Returns whether `action` is a staff command, or any action of a service character.
+bool is_operation(const Object& character, const proto::Input::Action& action) {
+  return action.is_privileged() &&
+         (character.layers == 0 ||
+          game::parse_action(character.id, action.action(), /*is_privileged=*/true).action.has_staff());
+}
+
+// Sets parsed.refusal and returns true if the actor's next action has timed out.
 bool refuse_if_overdue(ActionWaitTracker& tracker, ObjectId actor, game::ParsedAction& parsed) {
   if (!tracker.has_timed_out(actor)) return false;
   parsed.refusal = proto::RESULT_UNAVAILABLE;
@@ -156,6 +163,7 @@ void InputProcessor::accept_action(const Object& character, Controller& controll
     auto& numbers = controller.barrier_request_numbers;
     numbers.erase(numbers.begin(), numbers.upper_bound(last_sequence));
     numbers[sequence] = context_.event_barriers.get_next_number();
+    if (is_operation(character, action)) wait_tracker_.record_operation(id, sequence);
   }
   proto::Input::Action& queued =
       *controller.actions.try_emplace(sequence, std::move(input)).first->second.mutable_action();
@@ -384,6 +392,7 @@ void InputProcessor::request_party(ObjectId id, const Controller& controller,
                           wait.requester == id && controller.actions.size() > 1);
   request.set_needs_stopped_loan(wait.pin.stopped_root_ids.contains(wait.target));
   request.set_priority(wait.pin.priority);
+  request.set_is_staff_command(parsed.action.has_staff());
   context_.outbox.send_request(message);
 }
 

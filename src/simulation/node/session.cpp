@@ -71,6 +71,7 @@ void Session::dispatch_message(proto::FromReplica& message) {
     case proto::FromReplica::kHeartbeatReply:
       context_.outbox.handle_saved(Sequence{message.heartbeat_reply().saved_sequence()});
       context_.are_gateways_overloaded = message.heartbeat_reply().are_gateways_overloaded();
+      context_.has_stopped_shard = message.heartbeat_reply().has_stopped_shard();
       edit_progress_.handle_heartbeat_reply(message.heartbeat_reply());
       break;
     case proto::FromReplica::kGrant:

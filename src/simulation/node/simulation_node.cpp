@@ -197,6 +197,8 @@ void SimulationNode::dispatch_message(proto::FromReplica& message) {
     handle_attached(message.attached());
   } else if (message.has_session_closed()) {
     handle_session_closed(message.session_closed());
+  } else if (message.has_moved_district()) {
+    shard_->ghost_feed.install_addresses(message.moved_district());
   } else if (message.has_assignment()) {
     handle_assignment(message.assignment());
   } else if (message.has_drain_node()) {

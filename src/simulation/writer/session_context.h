@@ -39,6 +39,7 @@ struct SessionContext {
   std::uint64_t job_count = 0;
   std::set<std::uint32_t> held_counters;  // As in HeldIds.
   bool are_gateways_overloaded = false;   // As in the latest HeartbeatReply.
+  bool has_stopped_shard = false;         // Likewise.
   Duration log_delay{};        // StepWindow::get_log_delay of the partition that was polled last.
   int notice_batch_count = 0;  // As in SimulationNodeOptions.
   std::uint64_t target_request_count = 0;
