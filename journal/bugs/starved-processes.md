@@ -46,3 +46,13 @@ Two cores for all servers, on a shared machine at a load average of 30 to 40. Th
 
 **Cost.** Long work on a machine with more runnable threads than CPUs can lose its owner after about 1.5 s instead of 3, if an idle
 peer looks healthy. The backoff lets a later owner finish it.
+
+## A starved leader with one running follower stayed
+
+**Cause.** The follower needs the leader's vote, which a leader refuses. It also had no rating, since its round trip to a majority
+goes through the starved process.
+
+**Fix.** A follower that sees too few other voters judges itself by the punctuality of its own polls, and asks for a leadership
+transfer in its probes. The same backoff applies. The starved replica still has to acknowledge each commit, but does far less work.
+
+**Test.** `StarvationTest.LeaderWithOneRunningFollowerIsReplacedOnce`.

@@ -6,6 +6,8 @@ import { sleep } from "./support.js";
 
 export class Proxy {
   delayMs = 0; // Added in each direction.
+  // As in a path MTU black hole, a longer chunk and all that follows it in its direction never arrive.
+  maxChunkByteCount = Infinity;
   #server = net.createServer({ noDelay: true }, (socket) => this.#accept(socket));
   #sockets = new Set();
   #heldDeliveries = new Map(); // By blocked direction.
@@ -31,6 +33,10 @@ export class Proxy {
     const deliveries = [...this.#heldDeliveries.values()].flat();
     this.#heldDeliveries.clear();
     for (const deliver of deliveries) deliver();
+  }
+
+  resetConnections() {
+    for (const socket of this.#sockets) if (!socket.connecting) socket.resetAndDestroy();
   }
 
   close() {
@@ -63,11 +69,15 @@ export class Proxy {
       lastDelivery = delivery;
     };
     this.#sockets.add(input);
-    input.on("data", (bytes) => submit(() => output.writable && output.write(bytes)));
+    let isStalled = false;
+    input.on("data", (bytes) => {
+      isStalled ||= bytes.length > this.maxChunkByteCount;
+      if (!isStalled) submit(() => output.writable && output.write(bytes));
+    });
     input.on("error", () => {}); // "close" follows.
     input.on("close", () => {
       this.#sockets.delete(input);
-      submit(() => output.destroySoon());
+      if (!isStalled) submit(() => output.destroySoon());
     });
   }
 }

@@ -103,6 +103,24 @@ TEST_P(StarvationTest, LeaderIsReplacedOnce) {
   EXPECT_EQ(get_term(), initial_term + 1);
 }
 
+// Each commit still needs the starved replica, but a follower has far less work.
+TEST_P(StarvationTest, LeaderWithOneRunningFollowerIsReplacedOnce) {
+  const SimulatedCity::Replica& leader = *city_.find_leader();
+  std::ranges::find_if_not(city_.replicas, is_leading)->host->kill();
+  city_.cluster.run_for(1s);
+  const auto get_leader_term = [&] {
+    return to_number(leader.find_process()->get_raft_status().term);
+  };
+  const std::uint64_t initial_term = get_leader_term();
+  starve_replica(leader);
+  city_.cluster.run_for(8s);
+  EXPECT_FALSE(is_leading(leader));
+  const std::uint64_t final_term = get_leader_term();
+  EXPECT_LE(final_term, initial_term + 2);  // The starved replica's first vote may come too late.
+  EXPECT_LT(measure_longest_wait_s(10s), 1);
+  EXPECT_EQ(get_leader_term(), final_term);
+}
+
 TEST_P(StarvationTest, NodeIsReplacedOnce) {
   const std::uint32_t initial_session = get_last_session();
   starve_node(*city_.find_owner(alice_));

@@ -20,7 +20,7 @@ void DistanceMeter::handle_reply(ConnectionId connection, const proto::PresenceR
   round_trip = std::min<Duration>({round_trip, 1us * (now_us - reply.send_time_us()), 1s});
 }
 
-Duration DistanceMeter::measure_distance(Instant now) {
+PeerDistance DistanceMeter::measure_distance(Instant now) {
   if (now < request_time_) return distance_;
   request_time_ = now + log_timing.distance_request_interval;
   proto::FromReplica message;
@@ -40,8 +40,8 @@ Duration DistanceMeter::measure_distance(Instant now) {
     sums[role].first += round_trip;
     ++sums[role].second;
   }
-  distance_ = {};
-  for (const auto& [role, sum] : sums) distance_ += sum.first / sum.second;
+  distance_ = {.role_count = static_cast<std::uint32_t>(sums.size())};
+  for (const auto& [role, sum] : sums) distance_.round_trip_sum += sum.first / sum.second;
   return distance_;
 }
 

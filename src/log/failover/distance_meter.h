@@ -5,14 +5,20 @@
 
 namespace nimbara::shard {
 
+struct PeerDistance {
+  // The sum of the mean round trips to the gateways and to the nodes, since an input and its result
+  // make one of each.
+  Duration round_trip_sum{};
+  std::uint32_t role_count = 0;  // How many of those two roles have replied.
+};
+
 class DistanceMeter {
  public:
   explicit DistanceMeter(PeerTable& peers) : peers_(peers) {}
 
   void handle_reply(ConnectionId connection, const proto::PresenceReply& reply, Instant now);
-  // Sends the due requests. Returns the sum of the mean round trips to the gateways and to the
-  // nodes, since an input and its result make one of each. A role without a reply counts as 0.
-  [[nodiscard]] Duration measure_distance(Instant now);
+  // Also sends the due requests.
+  [[nodiscard]] PeerDistance measure_distance(Instant now);
 
  private:
   struct Samples {
@@ -23,7 +29,7 @@ class DistanceMeter {
   PeerTable& peers_;
   std::map<ConnectionId, Samples> samples_;
   Instant request_time_;
-  Duration distance_{};
+  PeerDistance distance_;
 };
 
 }  // namespace nimbara::shard

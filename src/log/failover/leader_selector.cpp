@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "protocol/codec/slow_machine.h"
 
@@ -24,7 +25,7 @@ constexpr int deviation_factor = 3;
 LeaderSelector::LeaderSelector(Environment& environment, raft::Node& node, std::string address,
                                LinkProber::SendProbe send_probe,
                                std::function<Duration(Instant)> get_stage_lateness,
-                               std::function<Duration(Instant)> measure_distance)
+                               std::function<shard::PeerDistance(Instant)> measure_distance)
     : environment_(environment),
       node_(node),
       address_(std::move(address)),
@@ -40,6 +41,10 @@ void LeaderSelector::handle_probe(const std::string& address, const proto::LinkP
   voter->second.report = probe;
   voter->second.report_time = now;
   if (Term{probe.transfer().term()} > transfer_term_) adopt_transfer(probe.transfer(), now);
+  if (probe.starved_term() != 0 && Term{probe.starved_term()} == node_.get_status().term &&
+      probe.is_candidate() && !lacks_peers(voter->second, now)) {
+    std::ignore = node_.transfer_leadership(raft::Successor::most_advanced, address);
+  }
 }
 
 void LeaderSelector::handle_cpu_wait(const std::string& address, Duration cpu_wait, Instant now) {
@@ -60,6 +65,7 @@ void LeaderSelector::handle_cpu_wait(const std::string& address, Duration cpu_wa
     spdlog::warn("the leader {} waits for a CPU, and another voter does not; starting an election",
                  address);
   }
+  if (needs_leader_vote(now)) return report_.set_starved_term(to_number(starved_term_));
   node_.suspect_leader(now);
 }
 
@@ -67,6 +73,7 @@ Instant LeaderSelector::poll(LogIndex applied_index) {
   const Instant now = environment_.get_time();
   const Instant deadline = prober_.poll(report_, now);
   if (now < comparison_time_) return deadline;
+  if (now - comparison_time_ >= log_timing.comparison_interval) late_comparison_time_ = now;
   comparison_time_ = now + log_timing.comparison_interval;
   const raft::Status status = node_.get_status();
   update_voters();
@@ -119,30 +126,46 @@ void LeaderSelector::update_report(const raft::Status& status, LogIndex applied_
                            applied_index >= earlier_status.commit_index);
   report_.set_lateness_us(
       to_microseconds(std::max(prober_.get_lateness(), get_stage_lateness_(now))));
-  report_.set_peer_distance_us(to_microseconds(measure_distance_(now)));
+  const shard::PeerDistance distance = measure_distance_(now);
+  report_.set_peer_distance_us(to_microseconds(distance.round_trip_sum));
+  report_.set_peer_role_count(distance.role_count);
   report_.clear_quorum_delay_us();
   if (const std::optional<Duration> delay = prober_.get_quorum_delay(now)) {
     report_.set_quorum_delay_us(to_microseconds(*delay));
   }
   if (now >= announcement_end_time_) report_.clear_transfer();
+  if (const auto leader = voters_.find(node_.get_leader_address());
+      leader == voters_.end() || !leader->second.starvation.has_recent_wait(now)) {
+    report_.clear_starved_term();
+  }
   Voter& self = voters_.at(address_);
   self.report = report_;
   self.report_time = now;
 }
 
-// A voter without a distance has no gateway and no node, so it is not near them.
+bool LeaderSelector::lacks_peers(const Voter& voter, Instant now) const {
+  return std::ranges::any_of(std::views::values(voters_), [&](const Voter& other) {
+    return other.report.peer_role_count() > voter.report.peer_role_count() &&
+           now - other.report_time <= log_timing.voter_report_timeout;
+  });
+}
+
+// A voter that lacks the gateways or the nodes has no distance, and is not near them.
 void LeaderSelector::compare_distances(Instant now) {
+  const auto get_distance = [&](const Voter& voter) -> Duration {
+    return lacks_peers(voter, now) ? 0us : 1us * voter.report.peer_distance_us();
+  };
   Duration min_distance = Duration::max();
   Duration max_distance{};
   for (const auto& [address, voter] : voters_) {
-    const Duration distance = 1us * voter.report.peer_distance_us();
+    const Duration distance = get_distance(voter);
     if (distance == Duration{} || now - voter.report_time > log_timing.voter_report_timeout)
       continue;
     min_distance = std::min(min_distance, distance);
     max_distance = std::max(max_distance, distance);
   }
   for (auto& [address, voter] : voters_) {
-    const Duration distance = 1us * voter.report.peer_distance_us();
+    const Duration distance = get_distance(voter);
     const Duration excess = (distance == Duration{} ? max_distance : distance) - min_distance;
     if (excess < min_excess_distance) voter.near_time = now;
     voter.excess_distance = now - voter.near_time < log_timing.distance_onset ? Duration{} : excess;
@@ -169,12 +192,29 @@ bool LeaderSelector::has_unstarved_candidate(Instant now, Duration starvation_du
   const Duration max_lateness = starvation_duration < log_timing.full_tail_duration
                                     ? max_early_successor_lateness
                                     : max_successor_lateness;
+  // Then the round trip to a majority has too few samples, and no voter has a rating.
+  if (needs_leader_vote(now)) {
+    return voters_.contains(address_) && is_unstarved(voters_.at(address_), now, max_lateness) &&
+           now - comparison_time_ < log_timing.comparison_interval &&
+           now - late_comparison_time_ >= log_timing.full_tail_duration;
+  }
   return std::ranges::any_of(rank_voters(now), [&](const Rating& rating) {
-    const Voter& voter = voters_.at(rating.address);
-    return voter.report.is_candidate() && !voter.starvation.has_recent_wait(now) &&
-           1us * voter.report.lateness_us() <= max_lateness &&
-           now - voter.late_report_time >= log_timing.full_tail_duration;
+    return is_unstarved(voters_.at(rating.address), now, max_lateness);
   });
+}
+
+bool LeaderSelector::needs_leader_vote(Instant now) const {
+  const auto running_count = std::ranges::count_if(voters_, [&](const auto& entry) {
+    return entry.first != node_.get_leader_address() &&
+           now - entry.second.report_time <= log_timing.voter_report_timeout;
+  });
+  return 2 * running_count <= std::ssize(voters_);
+}
+
+bool LeaderSelector::is_unstarved(const Voter& voter, Instant now, Duration max_lateness) const {
+  return voter.report.is_candidate() && !voter.starvation.has_recent_wait(now) &&
+         1us * voter.report.lateness_us() <= max_lateness &&
+         now - voter.late_report_time >= log_timing.full_tail_duration;
 }
 
 // When every machine has random stalls, one of them is the fastest by chance. The reference is
@@ -223,7 +263,8 @@ void LeaderSelector::transfer_leadership(const std::vector<Rating>& ratings, Ter
   if (rotation_.is_replacement_futile(1us * self.delay_us())) return;
   for (const auto& [delay, address] : ratings) {
     if (2 * delay >= ratings.front().delay + 1us * self.delay_us()) return;
-    if (!voters_.at(address).report.is_candidate() ||
+    const Voter& successor = voters_.at(address);
+    if (!successor.report.is_candidate() || lacks_peers(successor, now) ||
         !node_.transfer_leadership(raft::Successor::most_advanced, address)) {
       continue;
     }

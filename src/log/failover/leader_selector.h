@@ -4,6 +4,7 @@
 #include "core/backoff.h"
 #include "core/slowness_detector.h"
 #include "core/starvation_detector.h"
+#include "log/failover/distance_meter.h"
 #include "log/failover/link_prober.h"
 #include "log/failover/rotation_detector.h"
 #include "raft/raft.h"
@@ -20,7 +21,7 @@ class LeaderSelector {
   LeaderSelector(Environment& environment, raft::Node& node, std::string address,
                  LinkProber::SendProbe send_probe,
                  std::function<Duration(Instant)> get_stage_lateness,
-                 std::function<Duration(Instant)> measure_distance);
+                 std::function<shard::PeerDistance(Instant)> measure_distance);
 
   void handle_probe(const std::string& address, const proto::LinkProbe& probe);
   // For each busy notice. It starts an election if the leader is too starved to start a transfer.
@@ -53,10 +54,15 @@ class LeaderSelector {
 
   void update_voters();
   void update_report(const raft::Status& status, LogIndex applied_index, Instant now);
+  // Returns whether another voter has gateways or nodes that `voter` lacks.
+  [[nodiscard]] bool lacks_peers(const Voter& voter, Instant now) const;
   void compare_distances(Instant now);
   // Returns the voters with a current delay, fastest first.
   [[nodiscard]] std::vector<Rating> rank_voters(Instant now) const;
   [[nodiscard]] bool has_unstarved_candidate(Instant now, Duration starvation_duration) const;
+  // Returns whether the voters other than the leader are too few for an election.
+  [[nodiscard]] bool needs_leader_vote(Instant now) const;
+  [[nodiscard]] bool is_unstarved(const Voter& voter, Instant now, Duration max_lateness) const;
   void compare_voters(const std::vector<Rating>& ratings, Instant now);
   void transfer_leadership(const std::vector<Rating>& ratings, Term term, Instant now);
   void adopt_transfer(const proto::SlowLeaderTransfer& transfer, Instant now);
@@ -66,10 +72,11 @@ class LeaderSelector {
   std::string address_;
   LinkProber prober_;
   std::function<Duration(Instant)> get_stage_lateness_;
-  std::function<Duration(Instant)> measure_distance_;
+  std::function<shard::PeerDistance(Instant)> measure_distance_;
   std::map<std::string, Voter> voters_;  // Empty unless this replica is one of at least three.
   proto::LinkProbe report_;
   Instant comparison_time_;
+  Instant late_comparison_time_;  // The time of the latest that was a whole interval late.
   raft::Status compared_status_;  // At the previous comparison.
   // The mean of the fastest voter's delay, smoothed.
   std::optional<Duration> best_delay_mean_;

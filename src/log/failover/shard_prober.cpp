@@ -66,6 +66,7 @@ void ShardProber::handle_request(ConnectionId connection, const proto::WorldDefi
   }
   start_measurement(definition, request);
   round_->requester = connection;
+  round_->dial_duration = 1us * request.dial_duration_us();
   // A leader that lacks only shards does not wait that long.
   round_->is_extended = std::exchange(has_late_presence_, false) && request.shards().empty();
   request_time_ = round_->start_time;
@@ -91,10 +92,15 @@ void ShardProber::record_presence(Role role) {
 void ShardProber::handle_connect(ConnectionId connection, const PeerIdentity& peer) {
   if (peer.role != Role::replica) return close_connection(connection);
   environment_.send(connection, make_peer_hello());
-  if (targets_.at(connection).shard_index) return;
+  Target& target = targets_.at(connection);
+  target.connect_time = environment_.get_time();
+  const Duration dial_duration = *target.connect_time - round_->start_time;
+  round_->dial_duration = std::max(round_->dial_duration, dial_duration);
+  if (target.shard_index) return;
   round_->has_reached_follower = true;
   proto::ToReplica message;
   *message.mutable_probe_request() = round_->request;
+  message.mutable_probe_request()->set_dial_duration_us(to_microseconds(dial_duration));
   environment_.send(connection, message.SerializeAsString());
 }
 
@@ -152,26 +158,39 @@ void ShardProber::start_measurement(const proto::WorldDefinition& definition,
   }
 }
 
-// The leader never ends early: a peer that has just started or resumed may reach a follower first.
 Instant ShardProber::get_deadline() const {
   if (!round_) return Instant::max();
+  return round_->requester ? get_follower_deadline() : get_leader_deadline();
+}
+
+// A replica states its role one round trip after the dial, which itself takes at least one.
+Instant ShardProber::get_follower_deadline() const {
+  if (targets_.empty() && has_both_roles(round_->own_reply)) return round_->start_time;
+  if (round_->is_extended) return round_->start_time + log_timing.extended_follower_probe_timeout;
+  const Duration shard_timeout =
+      targets_.empty() ? Duration{} : 2 * round_->dial_duration + log_timing.max_round_trip;
+  return round_->start_time + std::clamp(shard_timeout, log_timing.follower_probe_timeout,
+                                         log_timing.extended_follower_probe_timeout);
+}
+
+// The leader never ends early: a peer that has just started or resumed may reach a follower first.
+Instant ShardProber::get_leader_deadline() const {
   const proto::ProbeReply& own_reply = round_->own_reply;
-  if (round_->requester) {
-    const bool is_complete = targets_.empty() && has_both_roles(own_reply);
-    if (is_complete) return round_->start_time;
-    return round_->start_time + (round_->is_extended ? log_timing.extended_follower_probe_timeout
-                                                     : log_timing.follower_probe_timeout);
-  }
-  // A slow dial to a distant follower must not count as a failed one.
-  const bool needs_follower =
-      (!has_both_roles(own_reply) || !round_->has_reached_follower) &&
-      std::ranges::any_of(targets_, [](const auto& entry) { return !entry.second.shard_index; }) &&
-      std::ranges::none_of(round_->follower_replies, [&](const auto& entry) {
+  Instant deadline =
+      std::max(round_->min_end_time, round_->start_time + log_timing.leader_probe_timeout);
+  if (std::ranges::any_of(round_->follower_replies, [&](const auto& entry) {
         return has_more_roles(entry.second, own_reply);
-      });
-  return std::max(round_->min_end_time,
-                  round_->start_time + (needs_follower ? log_timing.extended_leader_probe_timeout
-                                                       : log_timing.leader_probe_timeout));
+      })) {
+    return deadline;
+  }
+  // A slow dial to a distant follower, or its slow reply, must not count as a failure.
+  for (const auto& [connection, target] : targets_) {
+    if (!target.shard_index &&
+        (target.connect_time || !has_both_roles(own_reply) || !round_->has_reached_follower)) {
+      deadline = std::max(deadline, round_->start_time + log_timing.extended_leader_probe_timeout);
+    }
+  }
+  return deadline;
 }
 
 void ShardProber::close_connection(ConnectionId connection) {

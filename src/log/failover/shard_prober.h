@@ -65,11 +65,13 @@ class ShardProber {
   struct Target {
     std::string address;
     std::optional<int> shard_index;  // In ProbeRequest.shards; absent for a follower.
+    std::optional<Instant> connect_time;
   };
   struct Round : ProbeResult {
     Instant start_time;
     std::optional<ConnectionId> requester;  // Absent on the leader.
     bool is_extended = false;
+    Duration dial_duration{};  // On a follower: the longest that it or its leader has measured.
     Instant min_end_time;  // The leader's margin after a follower's late reply.
   };
   struct StoredPing {
@@ -80,6 +82,8 @@ class ShardProber {
   void start_measurement(const proto::WorldDefinition& definition,
                          const proto::ProbeRequest& request);
   [[nodiscard]] Instant get_deadline() const;
+  [[nodiscard]] Instant get_follower_deadline() const;
+  [[nodiscard]] Instant get_leader_deadline() const;
   void close_connection(ConnectionId connection);
   void close_connections();
   void finish_round();

@@ -6,6 +6,7 @@
 #include "log/control/event_history.h"
 #include "log/control/replica_health.h"
 #include "log/control/shard_status.h"
+#include "log/failover/connection_churn_detector.h"
 #include "log/failover/distance_meter.h"
 #include "log/failover/peer_loss_monitor.h"
 #include "log/feed/character_trails.h"
@@ -63,7 +64,7 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
     }
     const Role role = peer->identity.role;
     if (leader_ && shard::PeerAbsenceDetector::is_contact(role, message)) {
-      peer_loss_monitor_.record_contact(role);
+      if (churn_.accept_contact(connection, poll_time_)) peer_loss_monitor_.record_contact(role);
       // A snapshot's delay does not depend on the clock rate.
       const std::uint32_t wait_ms =
           feed_.is_sending_large_snapshot() ? 0 : message.feed_receipt().wait_ms();
@@ -141,6 +142,7 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
   Instant poll() {
     receive_stage_messages();
     for (const ConnectionId connection : peers_.take_ended_connections()) {
+      churn_.handle_disconnect(connection, poll_time_);
       if (leader_) leader_->handle_disconnect(connection);
       feed_.handle_disconnect(connection);
     }
@@ -188,6 +190,7 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
 
   void handle_hello(const Request& request) override {
     peers_.find_peer(request.connection)->has_sent_hello = true;
+    churn_.handle_hello(request.connection, request.role, poll_time_);
     if (request.role == Role::gateway) {
       stages_.get_relay().send_without_wakeup(shard::GatewayAdmission{request.connection});
     }
@@ -258,8 +261,10 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
 
   void handle_presence_reply(const Request& request) override {
     const proto::PresenceReply& reply = request.message.presence_reply();
-    if (reply.send_time_us() == 0) return prober_.record_presence(request.role);
-    distances_.handle_reply(request.connection, reply, environment_.get_time());
+    if (reply.send_time_us() != 0)
+      return distances_.handle_reply(request.connection, reply, environment_.get_time());
+    if (churn_.accept_contact(request.connection, poll_time_))
+      prober_.record_presence(request.role);
   }
 
   void handle_probe_request(const Request& request) override {
@@ -410,6 +415,7 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
   shard::ShardProber prober_{environment_, peers_};
   shard::PeerLossMonitor peer_loss_monitor_{environment_, authority_, log_, prober_};
   shard::DistanceMeter distances_{peers_};
+  shard::ConnectionChurnDetector churn_;
   shard::LeaderClock clock_;
   shard::EventHistory events_;
   shard::RecentEvents recent_events_;
@@ -472,7 +478,7 @@ Duration ShardService::get_stage_lateness(Instant now) const {
   return implementation_->get_stages().get_lateness(now);
 }
 
-Duration ShardService::measure_peer_distance(Instant now) {
+shard::PeerDistance ShardService::measure_peer_distance(Instant now) {
   return implementation_->get_distances().measure_distance(now);
 }
 

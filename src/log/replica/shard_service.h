@@ -9,6 +9,7 @@
 #include "core/health_report.h"
 #include "core/process.h"
 #include "log/control/growth_limits.h"
+#include "log/failover/distance_meter.h"
 #include "log/pipeline/record_log.h"
 
 namespace nimbara {
@@ -59,7 +60,7 @@ class ShardService {
   // Returns for how long a leader's stages wait for a CPU, as LatenessMonitor does.
   [[nodiscard]] Duration get_stage_lateness(Instant now) const;
   // As DistanceMeter::measure_distance.
-  [[nodiscard]] Duration measure_peer_distance(Instant now);
+  [[nodiscard]] shard::PeerDistance measure_peer_distance(Instant now);
 
   // Call it in each Process::poll. It may propose and send, so poll the log afterwards.
   [[nodiscard]] Instant poll();
