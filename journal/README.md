@@ -86,6 +86,7 @@ The [manual](../docs) describes the present.
 - [Which shard has a door](door-ownership.md)
 - [One view from the feeds of several shards](merged-feeds.md)
 - [A leader that lacks only the other shards](isolated-shard-leader.md)
+- [What has to wait for a stopped district](waits-for-stopped-districts.md)
 
 ## Gateways and views
 

@@ -16,7 +16,7 @@ took the items. Freeing the loan by a timeout would duplicate them. A logout wai
 the borrower may have linked the character. With login handlers a second login waits, because the saved state represents only one
 whose handlers are pending. The tester's script expects `ok` from an action that reads the balance, so it was replaced.
 
-**Tests.** `OutageTest.ActionsOfALentCharacterTimeOut...`, `LentCharacterTest`, including `KnownDefectLogoutWaitsForTheBorrowersShard`,
+**Tests.** `OutageTest.ActionsOfALentCharacterTimeOut...`, `LentCharacterTest`, including `LogoutWaitsForTheBorrowersShard`,
 `fixed/districts/lent_player_blocked.js`, and `open/second_login_waits_for_loan.js`.
 
 **Cost.** An action that used to succeed after an outage of over 20 s is now refused. A player can move before its `on_login` has run.

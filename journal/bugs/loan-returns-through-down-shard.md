@@ -13,6 +13,6 @@ may have imported the entry, so sending it elsewhere would duplicate its items. 
 step, and so could hit this case. It now pauses the borrower's node.
 
 **Tests.** `fixed/districts/loan_returns_through_down_shard.js`, `OutageTest.LoanReturnsWithoutTheLendersFormerShard` and
-`KnownDefectLoanInAnOutboxWaitsForTheLendersFormerShard`.
+`LoanInAnOutboxWaitsForTheLendersFormerShard`.
 
 **Cost.** Every loan between shards locks its lender for one more round trip and commit.

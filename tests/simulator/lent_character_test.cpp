@@ -142,8 +142,8 @@ TEST_P(LentCharacterTest, LoginReceivesTheUnreadResultsOfTheFormerSession) {
   EXPECT_THAT(city_.drain_and_check(), testing::IsEmpty());
 }
 
-// A logout removes the character's links, which are in the loan.
-TEST_P(LentCharacterTest, KnownDefectLogoutWaitsForTheBorrowersShard) {
+// A logout removes the character's links, which are in the loan, and the borrower reads it as online.
+TEST_P(LentCharacterTest, LogoutWaitsForTheBorrowersShard) {
   const Player& player = city_.add_player(character_);
   ASSERT_NO_FATAL_FAILURE(start_outage(player));
   city_.cluster.run_for(4s);
@@ -154,6 +154,8 @@ TEST_P(LentCharacterTest, KnownDefectLogoutWaitsForTheBorrowersShard) {
   EXPECT_FALSE(city_.cluster.run_until(is_logged_out, 8s));
   for (SimulatedHost* host : list_borrower_hosts()) host->resume();
   EXPECT_TRUE(city_.cluster.run_until(is_logged_out, 20s));
+  player.host->post([&] { player.get_process().log_in(); });
+  EXPECT_THAT(city_.drain_and_check(), testing::IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LentCharacterTest, testing::Values(1, 2, 3));

@@ -120,7 +120,7 @@ TEST_F(OutageTest, LoanReturnsWithoutTheLendersFormerShard) {
 }
 
 // Shard 0 may have imported the outbox entry, so shard 3 can't send it elsewhere.
-TEST_F(OutageTest, KnownDefectLoanInAnOutboxWaitsForTheLendersFormerShard) {
+TEST_F(OutageTest, LoanInAnOutboxWaitsForTheLendersFormerShard) {
   queue_script(resident_, "read_balance", walker_);
   wait_until(
       [&] { return !find_authority(3)->get_metadata().transfers.forwarded_messages.empty(); });
@@ -129,6 +129,10 @@ TEST_F(OutageTest, KnownDefectLoanInAnOutboxWaitsForTheLendersFormerShard) {
   restart_shard(0);
 
   EXPECT_FALSE(check_restore_without_former_shard([&] { restart_shard(3); }));
+  restart_shard(0);
+  cluster.run_for(8s);
+  EXPECT_FALSE(find_object(walker_)->is_lent());
+  EXPECT_TRUE(are_outboxes_empty());
 }
 
 TEST_F(OutageTest, NewLeaderRoutesTheMessagesThatWaitedForAShard) {
