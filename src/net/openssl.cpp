@@ -107,7 +107,8 @@ OpenSslPointer<SSL_CTX> make_tls_context(const Credentials& credentials) {
 
   // There are two authorities while one replaces the other.
   const auto authorities = open_string(credentials.authority_certificate);
-  OpenSslPointer<X509> authority(PEM_read_bio_X509_AUX(authorities.get(), nullptr, nullptr, nullptr));
+  OpenSslPointer<X509> authority(
+      PEM_read_bio_X509_AUX(authorities.get(), nullptr, nullptr, nullptr));
   check_openssl(authority != nullptr, "parse a PEM certificate");
   while (authority != nullptr) {
     check_openssl(X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority.get()) == 1,

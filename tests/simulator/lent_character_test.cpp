@@ -142,7 +142,8 @@ TEST_P(LentCharacterTest, LoginReceivesTheUnreadResultsOfTheFormerSession) {
   EXPECT_THAT(city_.drain_and_check(), testing::IsEmpty());
 }
 
-// A logout removes the character's links, which are in the loan, and the borrower reads it as online.
+// A logout removes the character's links, which are in the loan, and the borrower reads it as
+// online.
 TEST_P(LentCharacterTest, LogoutWaitsForTheBorrowersShard) {
   const Player& player = city_.add_player(character_);
   ASSERT_NO_FATAL_FAILURE(start_outage(player));

@@ -72,7 +72,7 @@ class ShardProber {
     std::optional<ConnectionId> requester;  // Absent on the leader.
     bool is_extended = false;
     Duration dial_duration{};  // On a follower: the longest that it or its leader has measured.
-    Instant min_end_time;  // The leader's margin after a follower's late reply.
+    Instant min_end_time;      // The leader's margin after a follower's late reply.
   };
   struct StoredPing {
     std::string bytes;

@@ -47,8 +47,8 @@ std::optional<Pose> find_console_pose(const proto::WorldDefinition& definition,
   }
   const Rectangle area = intersect_rectangles(get_district_area(definition, directory_shard),
                                               from_proto(definition.bounds()));
-  return Pose{.position = {std::midpoint(area.min_x, area.max_x),
-                           std::midpoint(area.min_y, area.max_y)}};
+  return Pose{
+      .position = {std::midpoint(area.min_x, area.max_x), std::midpoint(area.min_y, area.max_y)}};
 }
 
 std::vector<ShardId> find_nearby_districts(const proto::WorldDefinition& definition,

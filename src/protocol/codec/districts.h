@@ -47,7 +47,8 @@ inline constexpr ShardId directory_shard{0};
 [[nodiscard]] Rectangle get_own_area(const proto::WorldDefinition& definition);
 
 // A console's character issues every staff command, so it must need no shard but directory_shard.
-// Returns a pose in that district, unless `key` is that of another object or the city has one shard.
+// Returns a pose in that district, unless `key` is that of another object or the city has one
+// shard.
 [[nodiscard]] std::optional<Pose> find_console_pose(const proto::WorldDefinition& definition,
                                                     std::string_view key);
 

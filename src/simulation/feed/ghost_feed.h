@@ -24,7 +24,9 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
 
   // Call it for each new definition.
   void set_districts(const proto::WorldDefinition& definition);
-  void install_addresses(const proto::District& district) { neighbours_.install_addresses(district); }
+  void install_addresses(const proto::District& district) {
+    neighbours_.install_addresses(district);
+  }
   void set_max_door_width(std::uint32_t width_mm);
   // load_doors and request_ghosts add the positions of the neighbours' feeds that they read.
   void set_observations(std::shared_ptr<ObservationTracker> observations) {

@@ -45,7 +45,8 @@ std::optional<Pose> find_party_pose(PartitionWriter& writer, ObjectId id) {
 bool is_operation(const Object& character, const proto::Input::Action& action) {
   return action.is_privileged() &&
          (character.layers == 0 ||
-          game::parse_action(character.id, action.action(), /*is_privileged=*/true).action.has_staff());
+          game::parse_action(character.id, action.action(), /*is_privileged=*/true)
+              .action.has_staff());
 }
 
 // Sets parsed.refusal and returns true if the actor's next action has timed out.
