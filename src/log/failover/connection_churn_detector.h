@@ -18,17 +18,24 @@ class ConnectionChurnDetector {
   void handle_disconnect(ConnectionId connection, Instant now) {
     const auto entry = connections_.extract(connection);
     if (!entry) return;
-    int& count = short_connection_counts_[entry.mapped().role];
-    count = is_stable(entry.mapped(), now) ? 0 : std::min(count + 1, max_short_connection_count);
+    const Connection& ended = entry.mapped();
+    Series& series = series_[ended.role];
+    if (is_stable(ended, now)) {
+      series = {};
+    } else if (ended.start_time >= series.end_time) {  // Concurrent connections count once.
+      if (ended.start_time - series.end_time >= min_stable_duration) series.connection_count = 0;
+      series = {std::min(series.connection_count + 1, max_short_connection_count), now};
+    }
   }
 
   // Returns whether a message on `connection` counts as contact with its role.
   [[nodiscard]] bool accept_contact(ConnectionId connection, Instant now) {
     const auto entry = connections_.find(connection);
     if (entry == connections_.end()) return true;
-    int& count = short_connection_counts_[entry->second.role];
-    if (is_stable(entry->second, now)) count = 0;
-    return count < max_short_connection_count;
+    Series& series = series_[entry->second.role];
+    if (is_stable(entry->second, now) || now - series.end_time >= 2 * min_stable_duration)
+      series = {};
+    return series.connection_count < max_short_connection_count;
   }
 
  private:
@@ -39,13 +46,18 @@ class ConnectionChurnDetector {
     Role role{};
     Instant start_time;
   };
+  // Consecutive short connections of one role.
+  struct Series {
+    int connection_count = 0;
+    Instant end_time;
+  };
 
   [[nodiscard]] static bool is_stable(const Connection& connection, Instant now) {
     return now - connection.start_time >= min_stable_duration;
   }
 
   std::map<ConnectionId, Connection> connections_;
-  std::map<Role, int> short_connection_counts_;  // Since a stable one was last seen.
+  std::map<Role, Series> series_;
 };
 
 }  // namespace nimbara::shard
