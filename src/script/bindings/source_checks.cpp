@@ -3,8 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <boost/locale/utf.hpp>
 #include <cctype>
+
+#include "core/non_ascii_character.h"
 
 namespace nimbara::script {
 namespace {
@@ -60,17 +61,6 @@ std::vector<Token> split_tokens(std::string_view source) {
   return tokens;
 }
 
-const char* suggest_replacement(char32_t code_point) {
-  const auto is_among = [&](std::u32string_view characters) {
-    return characters.find(code_point) != std::u32string_view::npos;
-  };
-  if (is_among(U"\u00AB\u00B4\u00BB\u2018\u2019\u201A\u201C\u201D\u201E"))
-    return "use the ASCII quote \" or '";
-  if (is_among(U"\u00A0\u2002\u2003\u2009\u200B\u202F\u3000\uFEFF")) return "use an ASCII space";
-  if (is_among(U"\u2010\u2011\u2013\u2014\u2212")) return "use the ASCII hyphen -";
-  return "Lua's names and operators are ASCII";
-}
-
 }  // namespace
 
 std::string describe_unexpected_character(std::string_view source, std::string_view lua_message) {
@@ -80,13 +70,8 @@ std::string describe_unexpected_character(std::string_view source, std::string_v
   if (token == tokens.end()) return "";
   const unsigned first_byte = static_cast<unsigned char>(token->text[0]);
   if (!lua_message.ends_with(fmt::format("near '<\\{}>'", first_byte))) return "";
-  const char* const start = token->text.data();
-  const char* end = start;
-  const std::uint32_t code_point =
-      boost::locale::utf::utf_traits<char>::decode(end, source.data() + source.size());
-  if (!boost::locale::utf::is_valid_codepoint(code_point)) return "";
-  return fmt::format("unexpected character '{}' (U+{:04X}) outside a string or a comment; {}",
-                     std::string_view(start, end), code_point, suggest_replacement(code_point));
+  return describe_non_ascii_character(source.substr(token->text.data() - source.data()),
+                                      "Lua's names and operators are ASCII");
 }
 
 std::vector<LoadError> find_renamed_properties(const proto::Content& content) {
