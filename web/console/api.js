@@ -34,11 +34,16 @@ export function removeToken() {
   localStorage.removeItem(tokenKey);
 }
 
+// A browser's own text for a network error, such as "Failed to fetch", names no cause.
+function throwNetworkError({ name }) {
+  throw new Error(name === "TimeoutError" ? "the console's server did not answer in time" : "the console's server is unreachable");
+}
+
 // Status 409 is no error here: it is an operation whose result is a refusal.
 async function sendRequest(path, { timeoutMs = requestTimeoutMs, ...options } = {}) {
   const token = sessionToken;
   const headers = { Authorization: `Bearer ${token}`, ...options.headers };
-  const response = await fetch(`api/${path}`, { ...options, headers, signal: AbortSignal.timeout(timeoutMs) });
+  const response = await fetch(`api/${path}`, { ...options, headers, signal: AbortSignal.timeout(timeoutMs) }).catch(throwNetworkError);
   if (response.ok || response.status === 409) return response;
   const isJson = response.headers.get("Content-Type") === "application/json";
   const error = new ApiError(response.status, isJson ? (await response.json()).error : await response.text());
@@ -63,7 +68,7 @@ function reviveLargeInteger(_key, value, context) {
  * @returns {Promise<any>}
  */
 async function readJson(response) {
-  const text = await response.text();
+  const text = await response.text().catch(throwNetworkError);
   // A reviver is slow, and few responses need it.
   return JSON.parse(text, /[:,[]-?(9|\d\d)\d{15}/.test(text) ? reviveLargeInteger : undefined);
 }
@@ -76,14 +81,14 @@ export async function fetchJson(endpoint, values = {}) {
 // Without an answer, an earlier status must not stay on the page.
 export async function fetchStatus() {
   try {
-    return await (await sendRequest("status", { timeoutMs: statusTimeoutMs })).json();
+    return await readJson(await sendRequest("status", { timeoutMs: statusTimeoutMs }));
   } catch (error) {
-    return { isUnknown: true, problems: [`The city's state is unknown: the console's server gave no status (${error.message}).`] };
+    return { isUnknown: true, problems: [`The city's state is unknown: ${error.message}.`] };
   }
 }
 
 export async function fetchSnapshot() {
-  return (await sendRequest("snapshot")).arrayBuffer();
+  return (await sendRequest("snapshot")).arrayBuffer().catch(throwNetworkError);
 }
 
 /**
@@ -91,7 +96,7 @@ export async function fetchSnapshot() {
  * @returns {Promise<ArrayBuffer>}
  */
 export async function fetchRelief(instance) {
-  return (await sendRequest(`level?instance=${instance}`)).arrayBuffer();
+  return (await sendRequest(`level?instance=${instance}`)).arrayBuffer().catch(throwNetworkError);
 }
 
 export async function postOperation(endpoint, values, idempotencyKey) {

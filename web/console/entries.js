@@ -1,7 +1,7 @@
 // History entries as sentences with links.
 
 import { createBadge, createElement, createTable } from "./dom.js";
-import { createObjectLink, createTime, formatPosition, isServiceCharacter, makeReplayRoute } from "./format.js";
+import { createObjectLink, createTime, formatPosition, formatValue, isServiceCharacter, makeReplayRoute } from "./format.js";
 import { createReturnButtons } from "./return_dialog.js";
 import { describeTransfer } from "./transfers.js";
 
@@ -12,7 +12,7 @@ export function hasScene({ name, position, actor }) {
 
 function describeValue(value) {
   if (typeof value?.object === "string") return value.object === "0" ? "none" : createObjectLink({ id: value.object });
-  return createElement("bdi", typeof value === "string" ? value : JSON.stringify(value));
+  return createElement("bdi", formatValue(value ?? null));
 }
 
 export function describeFields(fields) {

@@ -33,6 +33,17 @@ export function formatPosition({ x, y, instance }) {
   return `${Math.round(x)}, ${Math.round(y)}${instance ? ` in instance ${instance}` : ""}`;
 }
 
+// A table becomes "name: value, …", and a table inside another is in parentheses.
+export function formatValue(value, isNested = false) {
+  if (value === null) return "none";
+  const isList = Array.isArray(value);
+  if (typeof value !== "object" || value instanceof Number) return String(value);
+  if (typeof value.object === "string" && Object.keys(value).length === 1) return `id:${value.object}`;
+  const parts = Object.entries(value).map(([name, element]) => `${isList ? "" : `${name}: `}${formatValue(element, true)}`);
+  if (parts.length === 0) return "none";
+  return isNested ? `(${parts.join(", ")})` : parts.join(", ");
+}
+
 export function isServiceCharacter(party) {
   return party?.key === accountPrefix + session.service_account || party?.account === session.service_account;
 }

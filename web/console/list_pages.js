@@ -23,7 +23,7 @@ function createListPage(main, title, buttons, render) {
 function createObjectTable(objects, emptyText) {
   return createTable(["Name", "Kind", "Position", "Id", ""], objects.map((object) => [
     createObjectLink(object),
-    createBadge(object.type ?? object.kind),
+    [createBadge(object.type ?? object.kind), object.status === "deleted" && [" ", createBadge("deleted", "failure")]],
     object.position && formatPosition(object.position),
     createElement("span.muted", object.id),
     object.position && "spectate" in session.endpoints && createElement("a", { href: makeRoute("spectate", { id: object.id }) }, "Spectate"),

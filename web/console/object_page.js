@@ -24,7 +24,8 @@ function createPlayerButtons({ account, character: number = 1, characters, is_on
     create("Mint…", "mint"),
     characters[number - 1]?.status === "deleted" && create("Undelete", "undelete"),
     is_online && create("Kick", "kick"),
-    ban ? createForUser("Unban", "unban") : createForUser("Ban", "ban"),
+    ban ? [createForUser("Extend ban", "ban"), createForUser("Unban", "unban")] : createForUser("Ban", "ban"),
+    createForUser("Erase user", "erase"),
   ];
 }
 

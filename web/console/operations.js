@@ -2,9 +2,10 @@
 
 import { ApiError, postOperation, session } from "./api.js";
 import { createBadge, createButton, createElement, setChildren, showToast } from "./dom.js";
+import { formatValue } from "./format.js";
 import { describeResult } from "./results.js";
 
-const dangerousEndpoints = new Set(["ban", "kick", "delete", "drain", "acknowledge"]);
+const dangerousEndpoints = new Set(["ban", "kick", "delete", "drain", "acknowledge", "erase"]);
 const inputTypes = { text: "text", json: "text", integer: "number", number: "number", boolean: "checkbox" };
 
 export function createResultBadge(result) {
@@ -67,7 +68,7 @@ export function openOperationDialog(endpoint, title, fixed = {}, initial = {}, {
 
   function showOperation({ result, detail, token }) {
     key = generateKey();
-    const detailText = detail === undefined ? "" : `: ${typeof detail === "string" ? detail : JSON.stringify(detail)}`;
+    const detailText = detail === undefined ? "" : `: ${formatValue(detail)}`;
     if (token) {
       setChildren(form, createElement("h2", title), createElement("code.token", token),
         createElement("div.buttons", createButton("Close", () => dialog.close())));

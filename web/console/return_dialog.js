@@ -4,7 +4,7 @@ import { ApiError, fetchJson, postOperation, session } from "./api.js";
 import { createButton, createElement, setChildren, showToast } from "./dom.js";
 import { getObjectName, parseAccountKey } from "./format.js";
 import { openOperationDialog } from "./operations.js";
-import { describeFacts, describeSource } from "./return_preview.js";
+import { describeFacts, describeMissingSource, describeSource } from "./return_preview.js";
 
 /**
  * @typedef {import("./transfers.js").Transfer} Transfer
@@ -47,7 +47,7 @@ class SourceSelector {
       createElement("input", { type: "radio", name: "source", required: true, onchange: () => this.#selectSource(source) }),
       describeSource(source, preview)));
     setChildren(this.element, describeFacts(preview), rows.length === 0
-      ? createElement("p", "No holder has these goods: they are used up, in a message, or were given back.")
+      ? createElement("p", describeMissingSource(preview))
       : [createElement("h3", "Take at most"), rows, createElement("label", this.#countTitle, this.#countInput), this.#contentsRow]);
   }
 
@@ -114,8 +114,8 @@ function openNamedGoodsDialog(title, fixed) {
     const { preview } = operation;
     if (!preview) return operation;
     shown = { preview, item: values.item, from: values.from };
-    setChildren(description, createElement("div.preview", describeSource(preview.sources[0], preview),
-      createElement("p", "Check these totals, and confirm again to take the goods.")));
+    setChildren(description, createElement("div.preview", createElement("h3", "Available"), describeSource(preview.sources[0], preview),
+      createElement("p", "Check these totals, and confirm again to take the quantity or amount below.")));
     return operation;
   }
   openOperationDialog("return", title, { transfer: null, as_of_sequence: null, digest: null, with_contents: null, ...fixed }, {}, { description, post: postReturn });

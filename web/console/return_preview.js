@@ -45,6 +45,14 @@ export function describeFacts({ transfer, losses, receipts, warnings }) {
   ];
 }
 
+/** @type {(preview: Preview) => string} */
+export function describeMissingSource({ transfer, losses }) {
+  if (losses.every(({ lost_count, returned_count }) => returned_count >= lost_count)) return "Staff have returned all of these goods.";
+  return transfer.item
+    ? "No holder has these goods: they are used up, in a message, or were given back."
+    : "The receiver has no cash left. Cash is not traced, so see the receiver's history for where it went.";
+}
+
 /** @type {(source: Source, preview: Preview) => HTMLElement} */
 export function describeSource({ description, quantity, traced_count, missing_goods, arrivals, stash_totals }, { transfer }) {
   return createElement("div",

@@ -8,7 +8,9 @@ const notice = document.getElementById("notice");
 const view = new LiveView(document.getElementById("map"), async () => (await fetchResource("level")).arrayBuffer());
 
 async function fetchResource(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(5000) });
+  const response = await fetch(path, { signal: AbortSignal.timeout(5000) }).catch(() => {
+    throw new Error("the map's server does not answer");
+  });
   if (!response.ok) throw new Error(await response.text());
   return response;
 }

@@ -1,8 +1,8 @@
 // Sends the player's actions, and shows those that have no result yet.
-import type { ActionResult } from "@nimbara/client";
+import { type ActionResult, SessionEndedError } from "@nimbara/client";
 import { describeRefusal } from "./appearance.js";
 import type { Availability } from "./availability.js";
-import { createElement, setText, showToast, updateChildren } from "./dom.js";
+import { createElement, setText, showPrompt, showToast, updateChildren } from "./dom.js";
 
 // An action with the usual latency is not shown as pending.
 const PENDING_DISPLAY_DELAY_MS = 250;
@@ -41,6 +41,12 @@ export class ActionSender {
     this.#pendingActions.set(key, { label, subject, sendTime: performance.now() });
     try {
       return await send();
+    } catch (error) {
+      // The action may have been saved before the connection was lost.
+      if (error instanceof SessionEndedError) {
+        showPrompt(key, `No result before the session ended: ${label}. Check after the next login whether it has run.`, { Dismiss: () => undefined });
+      }
+      throw error;
     } finally {
       this.#pendingActions.delete(key);
       this.#updatePendingList(); // updateStatus is not called after the session has ended.
@@ -64,7 +70,7 @@ export class ActionSender {
     this.#updatePendingList();
     const consequence =
       this.#pendingActions.size > 0
-        ? "Pending actions will run when it is back; no other is sent."
+        ? "Pending actions will run if it is back before your session ends; no other is sent."
         : "No action is sent until it is back.";
     setText("notice", this.#availability.isInOutage ? `The city is not responding. ${consequence}` : otherNotice);
   }

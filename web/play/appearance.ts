@@ -39,11 +39,17 @@ export function formatCash(amount: Integer | bigint): string {
   return `$${amount.toLocaleString("en-US")}`;
 }
 
-export function formatValue(value: Value | undefined): string {
-  if (typeof value === "string" || value instanceof BigInt) return value.toString();
-  return JSON.stringify(value, (_, element: unknown) =>
-    typeof element === "bigint" ? `#${element}` : element instanceof BigInt ? element.toString() : element,
-  );
+/** A table becomes `name: value, …`, in which a table has parentheses and a text quotes. */
+export function formatValue(value: Value | undefined, isNested = false): string {
+  if (value === null || value === undefined) return "none";
+  if (typeof value === "bigint") return `#${value}`;
+  if (typeof value === "string" && isNested) return `"${value}"`;
+  if (typeof value !== "object" || value instanceof BigInt) return value.toString();
+  const parts = Array.isArray(value)
+    ? value.map((element: Value) => formatValue(element, true))
+    : Object.entries(value).map(([name, element]) => `${name}: ${formatValue(element as Value, true)}`);
+  if (parts.length === 0) return "none";
+  return isNested ? `(${parts.join(", ")})` : parts.join(", ");
 }
 
 export function describeRefusal({ code, detail }: ActionResult): string {

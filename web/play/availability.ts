@@ -3,6 +3,9 @@ import type { Client } from "@nimbara/client";
 
 const PROBE_INTERVAL_MS = 250;
 const OUTAGE_THRESHOLD_MS = 1500;
+const MIN_REFUSAL_DISPLAY_MS = 3000;
+
+export class OutageError extends Error {}
 
 export class Availability {
   readonly #client: Client;
@@ -20,8 +23,14 @@ export class Availability {
   /** Throws during an outage, or if `waitMs`, the caller's own wait for the city, amounts to one. */
   requireResponsiveCity(waitMs = 0): void {
     if (this.isInOutage || !this.#client.activeGateway || waitMs > OUTAGE_THRESHOLD_MS) {
-      throw new Error("Not sent: the city is not responding");
+      throw new OutageError("Not sent: the city is not responding");
     }
+  }
+
+  /** Resolves once the city has answered, but not before a refusal has been readable. */
+  async waitForResponse(): Promise<void> {
+    await new Promise((resolve) => setTimeout(resolve, MIN_REFUSAL_DISPLAY_MS));
+    await this.#client.confirmMove().catch(() => undefined); // The session has ended.
   }
 
   async #sendProbes(): Promise<void> {

@@ -37,8 +37,7 @@ export class Chat {
       if (name === "Enter") event.preventDefault();
       if (name === "Enter" || name === "/") input.focus();
     });
-    getElement("chat-form").addEventListener("submit", (event) => {
-      event.preventDefault();
+    getElement("chat-form").addEventListener("submit", () => {
       const line = input.value.trim();
       input.value = "";
       input.blur();

@@ -61,6 +61,18 @@ export function showToast(text: string, tone: Tone = ""): void {
   if (toasts.childElementCount > MAX_TOAST_COUNT) toasts.firstElementChild?.remove();
 }
 
+/** Shows `text` until a click on one of `buttons`. It replaces an earlier prompt with the same `key`. */
+export function showPrompt(key: string, text: string, buttons: Record<string, () => void>): void {
+  const prompts = getElement("prompts");
+  const prompt = createElement("li", "", createElement("span", "", text));
+  prompt.dataset.key = key;
+  for (const [label, run] of Object.entries(buttons)) {
+    prompt.append(createButton(label, key, () => (prompt.remove(), run())));
+  }
+  [...prompts.querySelectorAll("li")].find(({ dataset }) => dataset.key === key)?.remove();
+  prompts.append(prompt);
+}
+
 export function getContext(canvas: HTMLCanvasElement): CanvasRenderingContext2D {
   const context = canvas.getContext("2d");
   if (!context) throw new Error("this browser has no 2D canvas");

@@ -1,7 +1,7 @@
 // Shows the node that owns the character, kills it on request, and reports what that cost.
 import type { Client, PrivateState, Rectangle } from "@nimbara/client";
 import { formatCash, getTextColor } from "./appearance.js";
-import type { Availability } from "./availability.js";
+import { type Availability, OutageError } from "./availability.js";
 import { createElement, getElement, setText, type Tone } from "./dom.js";
 import { addShortcutListener } from "./keyboard.js";
 import { requestLauncher } from "./launcher.js";
@@ -14,8 +14,8 @@ export interface Partition {
 const OWNER_POLL_INTERVAL_MS = 1000;
 const OBSERVATION_DURATION_MS = 1000;
 
-function addFinding(tone: Tone, text: string): void {
-  getElement("failover").append(createElement("li", tone, text));
+function addFinding(tone: Tone, text: string): HTMLElement {
+  return getElement("failover").appendChild(createElement("li", tone, text));
 }
 
 function compareInventories(before: PrivateState, after: PrivateState): void {
@@ -45,7 +45,10 @@ export class Failover {
       button.disabled = true;
       getElement("failover").replaceChildren();
       this.#killOwner()
-        .catch((error: Error) => addFinding("failure", error.message))
+        .catch((error: Error) => {
+          const finding = addFinding("failure", error.message);
+          if (error instanceof OutageError) void availability.waitForResponse().then(() => finding.remove());
+        })
         .finally(() => (button.disabled = false));
     });
     addShortcutListener((name) => name === "K" && button.click());

@@ -66,14 +66,16 @@ export class Interactions {
   readonly #avatar: Avatar;
   readonly #actionSender: ActionSender;
   readonly #offers: Offers;
+  readonly #findFirstItem: () => Item | undefined;
   #interactions: Interaction[] = [];
   #openTrunkId?: bigint;
 
-  constructor(client: Client, avatar: Avatar, actionSender: ActionSender, offers: Offers) {
+  constructor(client: Client, avatar: Avatar, actionSender: ActionSender, offers: Offers, findFirstItem: () => Item | undefined) {
     this.#client = client;
     this.#avatar = avatar;
     this.#actionSender = actionSender;
     this.#offers = offers;
+    this.#findFirstItem = findFirstItem;
     addShortcutListener((name) => this.#interactions.find(({ key }) => key === name)?.run?.());
   }
 
@@ -102,7 +104,10 @@ export class Interactions {
     if (self.health === 0)
       return [{ key: "R", label: "Respawn", run: () => runAction({ label: "Respawn", send: actions.respawn }) }];
     const ownVehicle = findOwnVehicle(client);
-    const interactions: Interaction[] = [{ key: "WASD", label: ownVehicle ? "Drive" : "Walk" }];
+    const interactions: Interaction[] = [];
+    const driver = ownVehicle?.riders.find((id) => client.objects.get(id)?.health !== 0);
+    if (!ownVehicle) interactions.push({ key: "WASD", label: "Walk" });
+    else if (driver === self.id) interactions.push({ key: "WASD", label: "Drive" });
     const add = (key: string, label: string, run: () => void) =>
       interactions.push({ key, label, run });
 
@@ -140,7 +145,7 @@ export class Interactions {
     }
 
     const partner = findNearest(client, "player_character");
-    const [item] = client.privateState.inventory;
+    const item = this.#findFirstItem();
     if (partner && item) {
       add("T", `Offer ${getName(item)} to ${getName(partner)} for ${formatCash(item.price)}`, () =>
         offerItem(client, actionSender, item),

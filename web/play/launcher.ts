@@ -4,7 +4,9 @@ export async function requestLauncher<Response>(
   path: string,
   query: Record<string, string>,
 ): Promise<Response> {
-  const response = await fetch(`${path}?${new URLSearchParams(query).toString()}`, { method });
+  const response = await fetch(`${path}?${new URLSearchParams(query).toString()}`, { method }).catch(() => {
+    throw new Error("The page can't reach `nimbara up`");
+  });
   if (!response.ok) throw new Error(await response.text());
   return (await response.json()) as Response;
 }

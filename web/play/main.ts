@@ -4,7 +4,7 @@ import { ActionSender } from "./action_sender.js";
 import { Availability } from "./availability.js";
 import { Chat } from "./chat.js";
 import { Controls } from "./controls.js";
-import { setText, showToast } from "./dom.js";
+import { getElement, setText, showToast } from "./dom.js";
 import { Failover } from "./failover.js";
 import { Scene } from "./graphics/scene.js";
 import { Interactions } from "./interactions.js";
@@ -41,11 +41,11 @@ function runPage(client: Client, levelLoader: LevelLoader, loginEvents: readonly
   const availability = new Availability(client);
   const actionSender = new ActionSender(availability);
   const offers = new Offers(client, actionSender);
-  const interactions = new Interactions(client, avatar, actionSender, offers);
+  const panels = new Panels(client, actionSender);
+  const interactions = new Interactions(client, avatar, actionSender, offers, () => panels.findFirstItem());
   startWeaponControls(client, avatar, scene, actionSender, new StanceControls(client, avatar));
   startPointerAnchor();
   startFocusHandling();
-  const panels = new Panels(client, actionSender);
   const failover = new Failover(client, availability);
   const chat = new Chat(client, scene, actionSender);
   for (const event of loginEvents) chat.showEvent(event);
@@ -76,13 +76,16 @@ function runPage(client: Client, levelLoader: LevelLoader, loginEvents: readonly
     panelTime = frameTime + PANEL_INTERVAL_MS;
     actionSender.updateStatus(levelLoader.notice);
     offers.updatePanel();
-    interactions.updateHints();
     panels.update(interactions.findHolder(), frameTime);
+    interactions.updateHints();
     drawMinimap(client, pose, layout, failover.partitions);
     showStatus(client);
   };
   drawFrame();
 }
+
+// Until the chat has started, a submission would load the page again.
+getElement("chat-form").addEventListener("submit", (event) => event.preventDefault());
 
 try {
   const client = await startLogin();

@@ -2,7 +2,7 @@
 import type { ActionResult, Client, Item, PrivateState, WorldObject } from "@nimbara/client";
 import type { ActionSender } from "./action_sender.js";
 import { describeFields, formatCash, formatValue, getName, getTextColor } from "./appearance.js";
-import { createButton, createElement, getElement, setText, showToast, updateChildren } from "./dom.js";
+import { createButton, createElement, getElement, setText, showPrompt, showToast, updateChildren } from "./dom.js";
 import { createObjectAction, findNearest, findNearestWhere, offerItem, toggleLock } from "./interactions.js";
 import { addShortcutListener } from "./keyboard.js";
 import { findHoveredIndex } from "./pointer_anchor.js";
@@ -126,6 +126,19 @@ export class Panels {
     );
   }
 
+  /** The item in the inventory's first row that is not empty. */
+  findFirstItem(): Item | undefined {
+    return this.#inventory.find(({ reuseTime }) => reuseTime === undefined)?.value;
+  }
+
+  #confirmConsumption(item: Item): void {
+    const action = createObjectAction("Use up", item, (subject) => this.#client.actions.consume(subject));
+    showPrompt("consumption", `This destroys ${item.quantity > 1 ? "one " : ""}${getName(item)}.`, {
+      Destroy: () => this.#actionSender.runAction(action),
+      Keep: () => undefined,
+    });
+  }
+
   #acquireItem(item: Item): void {
     const { buy, take } = this.#client.actions;
     const holder = this.#holder;
@@ -162,7 +175,7 @@ export class Panels {
           ...createTransferButton(item),
           item.lockName
             ? createButton("Use", item.id, () => this.#useKey(item))
-            : createActionButton("Use up", item, () => actions.consume(item)),
+            : createButton("Use up", item.id, () => this.#confirmConsumption(item)),
         ]),
     );
     const fields = { ...self.fields, ...privateState.fields };

@@ -263,11 +263,16 @@ ReturnPreview preview_transfer(const ReturnInputs& inputs, std::uint64_t sequenc
                         read_returnable_transfer(database, sequence, player)};
   Entry& transfer = *preview.transfer;
   history::annotate_entries(database, {&transfer, 1}, player);
-  preview.losses = history::count_losses(transfer, history::list_returns(database, transfer));
+  const std::vector<Entry> returns = history::list_returns(database, transfer);
+  preview.losses = history::count_losses(transfer, returns);
   preview.receipts = history::list_receipts(database, transfer, player, preview.losses,
-                                            max_preview_receipt_count + 1);
+                                            max_preview_receipt_count + returns.size() + 1);
+  std::erase_if(preview.receipts, [&](const Entry& receipt) {  // `losses` deducts those.
+    return std::ranges::count(returns, receipt.sequence, &Entry::sequence) != 0;
+  });
   if (preview.receipts.size() > max_preview_receipt_count) {
-    preview.receipts.erase(preview.receipts.begin());
+    preview.receipts.erase(preview.receipts.begin(),
+                           preview.receipts.end() - max_preview_receipt_count);
     preview.warnings.push_back(
         fmt::format("only the latest {} receipts are listed", max_preview_receipt_count));
   }

@@ -59,6 +59,10 @@ history::ItemGoods get_item_goods(const proto::Object& item) {
 
 std::string get_object_name(const proto::Object& object) {
   const nlohmann::json summary = summarize_object(object);
+  if (summary.contains("character")) {
+    return fmt::format("{} (character {})", summary["account"].get<std::string>(),
+                       summary["character"].get<int>());
+  }
   for (const char* field : {"account", "name", "key", "type"}) {
     if (summary.contains(field)) return summary[field];
   }

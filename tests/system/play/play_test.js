@@ -88,9 +88,9 @@ await test("every key and command of docs/guides/play.md works in the demo city"
     await bob.waitForText("#messages", "[radio] ada: Over");
     await ada.runCommand("/leave radio", "/leave: done");
     await ada.runCommand("/to radio Out", "Not a member");
-    await ada.runCommand('/echo amount=5 note="for you"', '{"amount":5,"note":"for you"}');
-    await ada.runCommand("/echo 5 word true #12", '[5,"word",true,"#12"]');
-    await ada.runCommand('/echo {"items": [1, 2]}', '{"items":[1,2]}');
+    await ada.runCommand('/echo amount=5 note="for you"', 'amount: 5, note: "for you"');
+    await ada.runCommand("/echo 5 word true #12", '5, "word", true, #12');
+    await ada.runCommand('/echo {"items": [1, 2]}', "items: (1, 2)");
 
     await ada.walkTo(853, 1186);
     await ada.waitForText("#contents", "Pizza");
@@ -123,7 +123,7 @@ await test("every key and command of docs/guides/play.md works in the demo city"
     await bob.page.mouse.move(width / 2, height / 2);
     await bob.page.mouse.wheel(0, -500);
     await bob.page.mouse.click(width / 2, height / 2);
-    await bob.runCommand("/echo", '"target":"bob"');
+    await bob.runCommand("/echo", 'target: "bob"');
 
     await bob.page.locator("#offer-card").waitFor({ state: "hidden" }); // The pizza's offer expires.
     assert.deepEqual([...ada.errors, ...bob.errors], []);

@@ -155,6 +155,9 @@ export async function hoverSecondOfFourRows(label) {
     const recipient = await findObject(offerer, "player_character");
     await Promise.all([1, 2, 3, 4].map((cash) => requireOk(offerer.actions.offerTrade(recipient, { cash }, {}))));
   }
+  // Confirms each "Use up" without a move of the pointer.
+  await player.page.locator("#prompts").evaluate((list) =>
+    new globalThis.MutationObserver(() => list.querySelector("button")?.click()).observe(list, { childList: true }));
   const buttons = player.page.getByRole("button", { name: label });
   await waitUntil(`4 rows have the button ${label}`, async () => (await buttons.count()) === 4);
   await buttons.nth(1).hover();
