@@ -1,5 +1,6 @@
 -- A player's car is a registration record. A vehicle exists only while the car is out of the garage.
 local check = require("lib.check")
+local fold_case = require("lib.fold_case")
 local list_page = require("lib.list_page")
 
 local CAR_PRICE = 200
@@ -8,7 +9,7 @@ nimbara.define_action("buy_car", function(player, arguments)
   check.require_uncuffed(player)
   nimbara.burn_money(player, CAR_PRICE)
   local registration = nimbara.create_object("registration", {
-    fields = {owner = player, owner_name = player.name:lower(), color = check.get_text(arguments, "color", 20)},
+    fields = {owner = player, owner_name = fold_case(player.name), color = check.get_text(arguments, "color", 20)},
   })
   registration.fields.plate = ("PA%X"):format(registration.id) -- An id is unique.
   return registration.fields.plate

@@ -1,5 +1,6 @@
 -- Officers search the registrations by the start of a plate or of an owner's name.
 local check = require("lib.check")
+local fold_case = require("lib.fold_case")
 local list_page = require("lib.list_page")
 
 local function describe_registration(entry)
@@ -12,7 +13,7 @@ nimbara.define_action("search", function(player, arguments)
     local options = {prefix = check.get_text(arguments, "plate", 20):upper()}
     return list_page("registration", "by_plate", options, arguments, describe_registration)
   end
-  local options = {prefix = check.get_text(arguments, "name", 128):lower()}
+  local options = {prefix = fold_case(check.get_text(arguments, "name", 128))}
   return list_page("registration", "by_owner_name", options, arguments, describe_registration)
 end)
 

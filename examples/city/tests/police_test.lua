@@ -34,3 +34,11 @@ test.define("only an officer finds a car's owner by its plate", function()
   test.assert_equal(page.entries, {{plate = plate, color = "red", owner = "bob"}})
   test.assert_equal(test.try_action(owner, "search", {plate = plate}).code, "refused")
 end)
+
+test.define("the search for a name ignores case in every alphabet", function()
+  local officer = support.log_in_with_job("ada", "police")
+  for name, prefix in pairs({["Émile"] = "éM", ["Ирина"] = "ирИ", ["łukasz"] = "ŁU", ["Νίκος"] = "ΝΊΚΟΣ", ["İpek"] = "ip"}) do
+    local plate = test.call_action(test.log_in(name), "buy_car", {color = "red"})
+    test.assert_equal(test.call_action(officer, "search", {name = prefix}).entries[1].plate, plate)
+  end
+end)
