@@ -60,12 +60,16 @@ stage_files() {
   cp packaging/alerts.yml "$prefix/share/nimbara"
   # An example that was run in place also holds secrets and saved data.
   find scenarios examples \( -name node_modules -o -name credentials \) -prune -o ! -name cluster.toml \
-    \( -name '*.toml' -o -name '*.lua' -o -name '*.js' -o -name '*.md' \) \
+    \( -name '*.toml' -o -name '*.lua' -o -name '*.js' -o -name '*.md' -o -name .luarc.json \
+    -o -path 'examples/city/import/*' \) \
     -exec cp --parents -t "$prefix/share/nimbara" {} +
   # Building the binary has built the client.
   flock sdk/typescript npm pack --silent --ignore-scripts --workspaces \
     --pack-destination "$prefix/share/nimbara" > /dev/null
-  cp -R docs/* CHANGELOG.md "$prefix/share/doc/nimbara"
+  install -D -m 644 src/protocol/*.proto -t "$prefix/share/nimbara/protocol"
+  install -D -m 644 sdk/lua/*.lua -t "$prefix/share/nimbara/sdk/lua"
+  cp -R docs/* CHANGELOG.md README.md "$prefix/share/doc/nimbara"
+  node packaging/relocate_links.js "$prefix"
 }
 
 build_tarball() {

@@ -71,10 +71,23 @@ check_reload_commands() {
   done
 }
 
+check_manual() {
+  local page link
+  while read -r page; do
+    for link in $(grep -oP '\]\((?!\w+:|#)\K[^)#\s]+' "$page"); do
+      [[ -e $(dirname "$page")/$link ]] || fail "$page links to $link, which the package lacks"
+    done
+  done < <(find "$1/share" -name '*.md')
+  diff -r "$repository_root/examples/city/import" "$1/share/nimbara/examples/city/import" ||
+    fail "$1 lacks the files that the example's README imports"
+  protoc --proto_path="$1/share/nimbara" --descriptor_set_out=/dev/null protocol/game.proto
+}
+
 bundled_packages=$(list_bundled_packages)
 for prefix in "$directory/tarball" "$directory/deb/usr"; do
   check_libraries "$prefix"
   check_npm_licenses "$prefix"
+  check_manual "$prefix"
   check_units "$prefix"
   check_restart_policy "$prefix"
   check_reload_commands "$prefix"
