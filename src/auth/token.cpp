@@ -73,7 +73,7 @@ TokenVerdict read_claims(std::string json, std::optional<WallTime> now) {
   }
   const WallTime expiry_time{
       std::chrono::seconds(static_cast<std::int64_t>(std::max(expiry->get<double>(), 0.0)))};
-  if (now && expiry_time <= *now) return TokenError{"the token has expired"};
+  if (now && expiry_time <= *now) return TokenError{expired_token_reason};
   if (const auto start = claims.find("nbf"); start != claims.end()) {
     if (!start->is_number()) return TokenError{"claim 'nbf' is not a number"};
     if (now && start->get<double>() > to_seconds(now->time_since_epoch() + max_issuer_clock_lead)) {

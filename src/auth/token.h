@@ -22,6 +22,8 @@ struct TokenClaims {
   std::string json{};
 };
 
+inline constexpr const char* expired_token_reason = "the token has expired";
+
 struct TokenError {
   std::string reason;
   bool is_signature_mismatch = false;  // The token may be valid under another secret.

@@ -125,19 +125,23 @@ void run_console(const ConsoleArguments& arguments) {
   const auto directory = history::get_history_directory(arguments.cluster.directory);
   const console::ServerOptions options = make_server_options(arguments.cluster, arguments.server);
   std::atomic<std::chrono::sys_seconds> certificate_expiry_time;  // The epoch without TLS.
-  const auto add_certificate = [&](HealthReport& report) {
+  std::atomic<Instant> last_poll_time = Instant::max();           // A long start is no failure.
+  const auto extend_report = [&](HealthReport& report) {
+    const Instant now = Instant::clock::now();
+    report.main_thread_silence = now - std::min(now, last_poll_time.load());
     const std::chrono::sys_seconds expiry_time = certificate_expiry_time;
     if (expiry_time != std::chrono::sys_seconds()) add_certificate_health(expiry_time, report);
   };
   const history::HistoryService service(
       {directory, get_first_shard_addresses(arguments.cluster), load_credentials(arguments.cluster),
        load_console_configuration(arguments), arguments.cluster.access.metrics_address,
-       add_certificate, history::get_erasure_file(arguments.cluster.directory),
+       extend_report, history::get_erasure_file(arguments.cluster.directory),
        history::get_webhook_start_file(arguments.cluster.directory)});
   spdlog::info("recording the history in {}", directory.string());
   console::Server server(options, service);
   spdlog::info("serving the console at {}", server.get_url());
   while (!signals.wait_for_signal(50ms)) {
+    last_poll_time = Instant::clock::now();
     if (std::exchange(is_reload_requested, false)) server.reload_certificate();
     certificate_expiry_time =
         server.get_certificate_expiry_time().value_or(std::chrono::sys_seconds());

@@ -216,7 +216,10 @@ void Coordinator::exclude_isolated_nodes(Roster& roster) const {
 // Returns a takeover, without its map, of a session that can't continue.
 std::optional<proto::Takeover> Coordinator::find_ended_session(const Roster& roster) const {
   for (const auto& [id, health] : detector_.get_sessions()) {
-    if (health.failure) return make_takeover(id, *health.failure);
+    if (!health.failure) continue;
+    proto::Takeover takeover = make_takeover(id, *health.failure);
+    takeover.set_silence_ms(detector_.get_silence_ms(health));
+    return takeover;
   }
   const ShardMetadata& metadata = authority_.get_metadata();
   if (roster.receivers.empty() && metadata.map.partitions().empty()) return std::nullopt;
@@ -266,7 +269,9 @@ std::optional<proto::Record> Coordinator::plan_changes(const Roster& roster, Ins
   for (const auto& [id, health] : detector_.get_sessions()) {
     if (health.is_draining() && roster.departing.contains(id) &&
         !has_unmapped_roots(authority_, id)) {
-      return make_record(layout.make_map(map), make_takeover(id, proto::Takeover::REASON_DRAINED));
+      proto::Takeover takeover = make_takeover(id, proto::Takeover::REASON_DRAINED);
+      takeover.set_is_changing_shard(health.heartbeat->is_changing_shard());
+      return make_record(layout.make_map(map), std::move(takeover));
     }
   }
   const bool has_unknown_owner = std::ranges::any_of(layout.get_leaves(), [&](const Leaf& leaf) {

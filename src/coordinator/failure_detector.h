@@ -75,6 +75,11 @@ class FailureDetector {
                         const std::function<bool(SessionId)>& has_work);
 
   [[nodiscard]] const std::map<SessionId, SessionHealth>& get_sessions() const { return sessions_; }
+  // Returns a value for Takeover.silence_ms.
+  [[nodiscard]] std::uint32_t get_silence_ms(const SessionHealth& health) const {
+    if (health.is_inherited && !health.heartbeat && !health.activity) return UINT32_MAX;
+    return static_cast<std::uint32_t>((running_time_ - health.last_heartbeat_time) / 1ms);
+  }
 
  private:
   // Returns whether most inherited sessions have sent a heartbeat.

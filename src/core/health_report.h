@@ -7,6 +7,8 @@
 #include <utility>
 #include <vector>
 
+#include "core/time.h"
+
 namespace nimbara {
 
 // A counter if its name ends in "_total", a histogram if it has buckets, and otherwise a gauge.
@@ -29,7 +31,8 @@ struct HealthReport {
         Metric{std::move(name), std::move(help), static_cast<double>(value)});
   }
 
-  std::string unready_reason;  // Empty while the process does its job.
+  Duration main_thread_silence{};  // Only in a report that another thread makes.
+  std::string unready_reason;      // Empty while the process does its job.
   std::vector<Metric> metrics;
 };
 

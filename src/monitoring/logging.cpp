@@ -1,5 +1,6 @@
 #include "monitoring/logging.h"
 
+#include <google/protobuf/stubs/logging.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
@@ -27,9 +28,20 @@ class QuotedMessage final : public spdlog::custom_flag_formatter {
 
 std::string get_log_format() { return spdlog::details::os::getenv("NIMBARA_LOG_FORMAT"); }
 
+// Protobuf reports each text that is not UTF-8 as an error, so a client could flood the log. The
+// caller of the parser handles that failure.
+void log_protobuf_message(google::protobuf::LogLevel level, const char* /*file*/, int /*line*/,
+                          const std::string& message) {
+  const auto is_input_error = message.find("invalid UTF-8 data when parsing") != std::string::npos;
+  const auto error_level =
+      level == google::protobuf::LOGLEVEL_FATAL ? spdlog::level::critical : spdlog::level::warn;
+  spdlog::log(is_input_error ? spdlog::level::debug : error_level, "protobuf: {}", message);
+}
+
 }  // namespace
 
 void configure_logging() {
+  google::protobuf::SetLogHandler(log_protobuf_message);
   spdlog::default_logger()->sinks() = {std::make_shared<spdlog::sinks::stderr_color_sink_mt>()};
   spdlog::cfg::load_env_levels();
   const std::string format = get_log_format();

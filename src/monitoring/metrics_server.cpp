@@ -93,7 +93,7 @@ HttpResponse MetricsServer::handle_request(std::string_view path) {
     return {.status_code = 404, .body = "expected /metrics, /healthz or /readyz\n"};
   }
   std::optional<HealthReport> report = fetch_report();
-  if (!report)
+  if (!report || report->main_thread_silence > report_timeout)
     return {.status_code = unavailable_status_code, .body = "the main thread does not answer\n"};
   const bool is_ready = report->unready_reason.empty();
   if (path == "/readyz" && !is_ready) {

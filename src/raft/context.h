@@ -5,6 +5,7 @@
 
 #include "raft/codec.h"
 #include "raft/log.h"
+#include "raft/replication_lag.h"
 #include "raft/sync_lag.h"
 #include "raft/write_tracker.h"
 
@@ -45,6 +46,7 @@ struct Context {
   // Time during which this process was running; a pause adds little. Never zero.
   Duration now = 1s;
   Duration poll_time{};
+  ReplicationLag replication_lag{now};
 
   std::vector<OutgoingMessage> messages;
   std::optional<Snapshot> snapshot_to_restore;

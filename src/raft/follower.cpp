@@ -27,9 +27,16 @@ std::string Follower::handle_message(Message& message, const wire::LeaderHeader&
                        leader_address_, to_number(context_.term),
                        to_number(context_.log.get_commit_index()));
   }
+  // The message may have waited in a slow link, so only the repeated time shows its age.
+  if (is_append && header.reply_time_us() <= std::uint64_t(to_microseconds(context_.now))) {
+    context_.replication_lag.add_sample(std::chrono::microseconds(header.reply_time_us()),
+                                        LogIndex{message.envelope.append().commit_index()});
+  }
+  context_.replication_lag.record_progress(accepted_index_);
   if (outcome == Outcome::rejected || !is_append || header.send_time_us() != 0) {
     reply.set_sequence(header.sequence());
     reply.set_send_time_us(header.send_time_us());
+    if (header.send_time_us() != 0) reply.set_reply_time_us(to_microseconds(context_.now));
     reply.set_is_rejected(outcome == Outcome::rejected);
     send_reply(std::move(reply));
   }

@@ -34,6 +34,9 @@ struct Node::Roles {
         std::clamp<Duration>(now - driver_time, {}, 2 * context.options.heartbeat_interval);
     if (leader) silence_timeout.record_gap(now - driver_time, context.options.min_election_timeout);
     driver_time = std::max(driver_time, now);
+    if (!leader) return;
+    context.replication_lag.add_sample(context.now, context.log.get_commit_index());
+    context.replication_lag.record_progress(context.log.get_last_index());
   }
 
   void adopt_term(Term term) {
@@ -385,7 +388,8 @@ Status Node::get_status() const {
           .last_index = context.log.get_last_index(),
           .synced_index = context.writes.get_synced_index(),
           .commit_index = context.log.get_commit_index(),
-          .sync_lag = context.sync_lag.get_lag(context.now)};
+          .sync_lag = context.sync_lag.get_lag(context.now),
+          .replication_lag = context.replication_lag.get_lag(context.now)};
 }
 
 const std::string& Node::get_leader_address() const {
@@ -415,8 +419,9 @@ std::vector<MemberStatus> Node::describe_members() const {
       if (replicator->is_responsive()) status.member.id = replicator->get_id();
       status.is_verified = replicator->is_responsive() && replicator->is_verified();
       status.match_index = replicator->get_match_index();
-      status.sync_lag = replicator->get_sync_lag();
-      status.is_unresponsive = !replicator->is_responsive();
+      status.sync_lag = replicator->get_disk_lag();
+      status.replication_lag = replicator->get_replication_lag();
+      status.is_unresponsive = !replicator->is_connected();
     }
     const Member* committed = find_member(get_committed_membership(), member.address);
     status.member.is_voter = committed && committed->is_voter &&

@@ -85,6 +85,8 @@ bool Replicator::adopt_incarnation(const wire::Envelope& envelope) {
   barrier_index_ = {};
   match_index_ = {};
   confirmation_index_ = {};
+  disk_lag_ = {};
+  follower_time_us_ = 0;
   return true;
 }
 
@@ -113,6 +115,8 @@ void Replicator::handle_reply(const wire::Envelope& envelope) {
   measure_round_trip(reply);
   claim_.is_verified = claim_.is_verified || envelope.is_sender_verified();
   match_index_ = std::max(match_index_, synced_index);
+  disk_lag_.record_progress(context_.now, match_index_, accepted_index);
+  follower_time_us_ = std::max(follower_time_us_, reply.reply_time_us());
   if (reply.sequence() > confirmation_sequence_) confirmation_sequence_.reset();
 
   const bool is_current = reply.sequence() > mode_sequence_;
@@ -187,6 +191,8 @@ bool Replicator::can_send_data() const {
 void Replicator::send_messages() {
   const Log& log = context_.log;
   sync_lag_.record_progress(context_.now, match_index_, log.get_last_index());
+  replication_lag_.add_sample(context_.now, log.get_commit_index());
+  replication_lag_.record_progress(match_index_);
   if ((mode_ == Mode::streaming && sent_index_ < log.get_base_index()) ||
       (mode_ == Mode::sending_snapshot && snapshot_.metadata.index < log.get_base_index())) {
     enter_mode(Mode::probing);
@@ -224,6 +230,7 @@ void Replicator::fill_header(wire::LeaderHeader& header) {
   }
   if (context_.now >= heartbeat_time_) {
     header.set_send_time_us(to_microseconds(context_.now));
+    header.set_reply_time_us(follower_time_us_);
     heartbeat_time_ = context_.now + context_.options.heartbeat_interval;
   }
 }

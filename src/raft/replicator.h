@@ -36,6 +36,10 @@ class Replicator {
   [[nodiscard]] Trust get_trust(const Member& member) const;
   [[nodiscard]] LogIndex get_match_index() const { return match_index_; }
   [[nodiscard]] Duration get_sync_lag() const { return sync_lag_.get_lag(context_.now); }
+  [[nodiscard]] Duration get_disk_lag() const { return disk_lag_.get_lag(context_.now); }
+  [[nodiscard]] Duration get_replication_lag() const {
+    return replication_lag_.get_lag(context_.now);
+  }
   // The match index at the latest request_confirmation, or 0 after a restart of the follower.
   [[nodiscard]] LogIndex get_confirmation_index() const { return confirmation_index_; }
   [[nodiscard]] bool has_confirmed() const { return !confirmation_sequence_; }
@@ -77,6 +81,9 @@ class Replicator {
   LogIndex sent_index_{};
   LogIndex match_index_{};
   SyncLag sync_lag_;
+  SyncLag disk_lag_;  // Of the entries that the follower has received.
+  ReplicationLag replication_lag_{context_.now};
+  std::uint64_t follower_time_us_ = 0;  // The latest FollowerReply.reply_time_us.
   LogIndex confirmation_index_{};
   std::optional<std::uint64_t> confirmation_sequence_;  // Until a later message is answered.
   LogIndex pinned_index_{};

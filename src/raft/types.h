@@ -147,7 +147,8 @@ struct MemberStatus {
   // Known for this replica, and on the leader for every member that responds.
   bool is_verified = false;
   LogIndex match_index{};
-  Duration sync_lag{};           // As SyncLag::get_lag.
+  Duration sync_lag{};           // As SyncLag::get_lag, of the entries that it has received.
+  Duration replication_lag{};    // As ReplicationLag::get_lag. Known on the leader.
   bool is_unresponsive = false;  // Known on the leader.
 };
 
@@ -161,7 +162,8 @@ struct Status {
   LogIndex last_index{};
   LogIndex synced_index{};
   LogIndex commit_index{};
-  Duration sync_lag{};  // As SyncLag::get_lag.
+  Duration sync_lag{};         // As SyncLag::get_lag.
+  Duration replication_lag{};  // As ReplicationLag::get_lag.
 };
 
 // The choice of a leadership transfer's target.

@@ -17,7 +17,7 @@
 namespace nimbara {
 namespace {
 
-// A replica with a greater raft::SyncLag is reported as not caught up.
+// A replica with a greater raft::SyncLag or raft::ReplicationLag is reported as not caught up.
 constexpr Duration max_reported_sync_lag = 10s;
 
 constexpr Duration shutdown_timeout = 1s;
@@ -129,7 +129,9 @@ class ReplicaProcess::Implementation final : public RecordLog {
       replica.set_is_voter(member.member.is_voter);
       replica.set_is_unresponsive(member.is_unresponsive);
       replica.set_is_sync_stalled(member.sync_lag > max_reported_sync_lag);
-      replica.set_is_verified(member.is_verified && !replica.is_sync_stalled());
+      replica.set_is_behind(member.replication_lag > max_reported_sync_lag);
+      replica.set_is_verified(member.is_verified && !member.is_unresponsive &&
+                              !replica.is_sync_stalled() && !replica.is_behind());
       replica.set_is_leader(member.is_leader);
       replica.set_match_index(to_number(member.match_index));
     }
@@ -390,6 +392,10 @@ HealthReport ReplicaProcess::report_health() const {
     report.unready_reason = fmt::format("the {} stage does not answer", *stage);
   } else if (implementation_->node_.get_leader_address().empty()) {
     report.unready_reason = "the shard has no leader";
+  } else if (const Duration delay = get_raft_status().replication_lag;
+             delay > max_reported_sync_lag) {
+    report.unready_reason =
+        fmt::format("the replica is up to {:.0f} s behind its leader", to_seconds(delay));
   }
   return report;
 }

@@ -12,13 +12,13 @@
 #include "core/limits.h"
 #include "net/event_loop.h"
 #include "operations/console/api_error.h"
+#include "operations/console/gateway_probe.h"
 #include "operations/history/database/value_json.h"
 
 namespace nimbara::console {
 namespace {
 
 constexpr Duration login_retry_delay = 1s;
-constexpr Duration token_lifetime = 1h;
 
 struct Submission {
   std::optional<Operation> operation;  // Without one, it only awaits the login.
@@ -94,7 +94,7 @@ class ActionSender::Implementation final : public Process, private ClientObserve
     next_login_time_ = host_.get_time() + login_retry_delay;
     if (gateway_addresses_.empty()) return;
     const TokenClaims claims{.account = log_.get_service_account(),
-                             .expiry_time = host_.get_wall_time() + token_lifetime,
+                             .expiry_time = host_.get_wall_time() + own_token_lifetime,
                              .is_service = true};
     ClientOptions options{gateway_addresses_};
     try {

@@ -136,8 +136,10 @@ json describe_history(const history::HistoryService& service, json& problems) {
 // A `dismiss` operation has the element as its detail, so it does not cover a later failure.
 json list_failed_nodes(const Backend& backend) {
   json nodes = json::array();
-  for (const history::FailedNode& node : backend.history.get_reader().read_failed_nodes()) {
-    const json failure{{"name", node.name}, {"time", history::format_time(node.time_us)}};
+  const std::int64_t now_us = history::to_time_us(WallTime::clock::now());
+  for (const history::KnownNode& node : backend.history.get_reader().read_failed_nodes(now_us)) {
+    json failure{{"name", node.name}, {"time", history::format_time(node.time_us)}};
+    if (node.state == history::KnownNode::State::left_in_gap) failure["is_in_gap"] = true;
     if (!backend.operations.has_outcome("dismiss", history::format_json(failure))) {
       nodes.push_back(failure);
     }
@@ -161,7 +163,8 @@ HttpResponse report_status(Backend& backend, const ApiRequest& /*request*/) {
   const json failed_nodes = list_failed_nodes(backend);
   for (const json& node : failed_nodes) {
     problems.push_back(
-        fmt::format("node {} has failed, and has not returned", node["name"].get<std::string>()));
+        fmt::format("node {} has failed{}, and has not returned", node["name"].get<std::string>(),
+                    node.contains("is_in_gap") ? " or left during a gap of the history" : ""));
   }
   json operation_gaps = json::array();
   for (const OperationGap& gap : list_operation_gaps(backend)) {

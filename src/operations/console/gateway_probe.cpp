@@ -1,5 +1,7 @@
 #include "operations/console/gateway_probe.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <set>
 
@@ -11,7 +13,6 @@ namespace nimbara::console {
 namespace {
 
 constexpr Duration probe_timeout = 2s;
-constexpr Duration token_lifetime = 1min;
 
 class GatewayProbe final : public Process {
  public:
@@ -25,7 +26,7 @@ class GatewayProbe final : public Process {
     proto::ToGateway::Hello& hello = *hello_.mutable_hello();
     hello.set_protocol_version(client_protocol_version);
     hello.set_token(
-        sign_token({account, environment.get_wall_time() + token_lifetime}, token_secret));
+        sign_token({account, environment.get_wall_time() + own_token_lifetime}, token_secret));
     hello.mutable_session();
     for (GatewayStatus& status : statuses) undialled_statuses_.push_back(&status);
   }
@@ -49,6 +50,10 @@ class GatewayProbe final : public Process {
     environment_.close(connection);
     if (has_heartbeat) {
       status.heartbeat = message.heartbeat();
+    } else if (message.close().detail() == expired_token_reason) {
+      status.error = fmt::format(
+          "refuses the console's tokens, because its clock is over {} min ahead of the console's",
+          own_token_lifetime / 1min);
     } else {
       status.error = "refuses connections: " + message.close().detail();
     }

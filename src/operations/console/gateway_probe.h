@@ -6,9 +6,14 @@
 #include <vector>
 
 #include "core/ids.h"
+#include "core/time.h"
 #include "protocol/client.pb.h"
 
 namespace nimbara::console {
+
+// Of the tokens that the console signs for itself. It is also the tolerated offset of a gateway's
+// clock, so a probe fails only if the console's login would.
+inline constexpr Duration own_token_lifetime = 1h;
 
 struct GatewayStatus {
   std::string address;

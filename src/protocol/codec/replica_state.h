@@ -12,6 +12,7 @@ namespace nimbara {
   if (!replica.is_voter()) return "non-voter";
   if (replica.is_unresponsive()) return "unresponsive";
   if (replica.is_sync_stalled()) return "disk-stalled";
+  if (replica.is_behind()) return "behind";
   return replica.is_verified() ? "follower" : "unverified";
 }
 

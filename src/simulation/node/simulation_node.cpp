@@ -324,6 +324,7 @@ void SimulationNode::send_heartbeat(Instant now) {
   }
   heartbeat.set_lateness_us(saturate_microseconds(lateness_.get_lateness()));
   heartbeat.set_is_draining(is_draining_ || next_assignment_);
+  heartbeat.set_is_changing_shard(!is_draining_ && next_assignment_);
   heartbeat.set_is_loading(session_->is_loading());
   session_->add_loads(heartbeat);
   session_->add_edit_progress(heartbeat);

@@ -109,6 +109,18 @@ TEST(RaftMembershipTest, RefusesChangesWithTheirCause) {
             ChangeResult::change_in_progress);
 }
 
+TEST(RaftMembershipTest, ReportsAStalledDiskAndNoLagOfTheOtherReplicas) {
+  Scenario scenario;
+  scenario.get_replica(2).sync_latency = 1h;
+  scenario.commit_command("first");
+  scenario.run_for(5s);
+  const std::vector<MemberStatus> members = scenario.get_replica(0).node->describe_members();
+  EXPECT_GT(members[2].sync_lag, 4s);
+  EXPECT_GT(members[2].replication_lag, 4s);
+  EXPECT_LT(members[1].replication_lag, 1s);
+  for (const int index : {0, 1, 2}) EXPECT_LT(scenario.get_status(index).replication_lag, 1s);
+}
+
 TEST(RaftMembershipTest, RefusesARemovalThatNeedsAStalledDisk) {
   for (const int stalled_index : {0, 2}) {
     Scenario scenario;

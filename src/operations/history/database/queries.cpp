@@ -278,11 +278,26 @@ std::vector<Gap> HistoryReader::read_gaps() const {
   return read_gap_rows(database);
 }
 
-std::vector<FailedNode> HistoryReader::read_failed_nodes() const {
+std::vector<KnownNode> read_known_nodes(Database& database) {
+  Statement rows = database.prepare("SELECT name, state, shard, time_us FROM nodes ORDER BY id");
+  std::vector<KnownNode> nodes;
+  while (rows.step()) {
+    nodes.push_back({rows.get_bytes(0), rows.get_integer<KnownNode::State>(1),
+                     rows.get_integer<ShardId>(2), rows.get_integer(3)});
+  }
+  return nodes;
+}
+
+std::vector<KnownNode> HistoryReader::read_failed_nodes(std::int64_t now_us) const {
+  // A node returns to its former shard after 10 s without a session in the new one.
+  constexpr std::int64_t max_shard_change_us = 20'000'000;
   Database database = open_for_reading(database_file_);
-  Statement rows = database.prepare("SELECT name, time_us FROM failed_nodes ORDER BY id");
-  std::vector<FailedNode> nodes;
-  while (rows.step()) nodes.push_back({rows.get_bytes(0), rows.get_integer(1)});
+  std::vector<KnownNode> nodes = read_known_nodes(database);
+  std::erase_if(nodes, [&](const KnownNode& node) {
+    using enum KnownNode::State;
+    if (node.state == changing_shard) return now_us < node.time_us + max_shard_change_us;
+    return node.state != failed && node.state != left_in_gap;
+  });
   return nodes;
 }
 

@@ -10,6 +10,8 @@
 
 namespace nimbara::history {
 
+class Database;
+
 inline constexpr std::size_t max_query_entry_count = 100'000;
 inline constexpr std::size_t max_feed_name_count = 64;
 inline constexpr Duration max_scene_duration = 15min;
@@ -83,10 +85,26 @@ struct DroppedEvents {
   std::int64_t until_us = 0;
 };
 
-struct FailedNode {
+// A row of the table `nodes`. The table stores the numbers of the states.
+struct KnownNode {
+  enum class State : std::uint8_t {
+    failed = 0,
+    running = 1,
+    additional = 2,  // Running, and its start has replaced no node.
+    drained = 3,
+    changing_shard = 4,
+    left_in_gap = 5,  // Failed or drained.
+  };
   std::string name;
-  std::int64_t time_us = 0;  // The time of its takeover.
+  State state = State::failed;
+  ShardId shard{};
+  std::int64_t time_us = 0;  // The time of the change to `state`.
+
+  bool operator==(const KnownNode&) const = default;
 };
+
+// Returns them in the order of their latest changes.
+[[nodiscard]] std::vector<KnownNode> read_known_nodes(Database& database);
 
 struct Scene {
   std::vector<Track> tracks;
@@ -144,7 +162,8 @@ class HistoryReader {
   [[nodiscard]] FeedPage read_feed(const FeedQuery& query) const;
   [[nodiscard]] Scene read_scene(const SceneQuery& query) const;
   [[nodiscard]] std::vector<Gap> read_gaps() const;
-  [[nodiscard]] std::vector<FailedNode> read_failed_nodes() const;
+  // Returns the nodes that have left without a drain, and have neither returned nor been replaced.
+  [[nodiscard]] std::vector<KnownNode> read_failed_nodes(std::int64_t now_us) const;
   [[nodiscard]] std::vector<ShardProgress> read_progress() const;
 
  private:

@@ -122,6 +122,11 @@ INSERT OR IGNORE INTO dropped_ranges
   SELECT id, 1, coalesce(
     (SELECT min(sequence) - 1 FROM event_costs WHERE source = id), (SELECT sequence FROM last_sequence))
   FROM event_sources WHERE dropped_until_us IS NOT NULL AND name NOT GLOB 'transfer.*';
+CREATE TABLE IF NOT EXISTS nodes (
+  id INTEGER PRIMARY KEY, name TEXT NOT NULL UNIQUE, state INTEGER NOT NULL,
+  shard INTEGER NOT NULL, time_us INTEGER NOT NULL);
+INSERT INTO nodes SELECT id, name, 0, 0, time_us FROM failed_nodes;
+DELETE FROM failed_nodes;
 PRAGMA user_version = 5;
 )";
 

@@ -1,44 +1,138 @@
 #include "operations/history/service/failed_nodes.h"
 
+#include <algorithm>
+
 namespace nimbara::history {
 namespace {
 
-std::size_t count_open_sessions(const CityState& state, const std::string& node_name) {
-  std::size_t count = 0;
-  for (const CityState::Shard& shard : state.get_shards()) {
-    for (const auto& [id, session] : shard.authority.get_metadata().sessions) {
-      if (!session.is_closed() && session.node_name() == node_name) ++count;
+using enum KnownNode::State;
+using NodeList = std::vector<KnownNode>;
+
+constexpr std::ptrdiff_t max_drained_node_count = 1'024;
+// Between the leaders of two shards.
+constexpr std::int64_t max_clock_skew_us = 1'000'000;
+
+bool is_running(const KnownNode& node) { return node.state == running || node.state == additional; }
+
+bool has_open_session(const CityState::Shard& shard, const std::string& name) {
+  return std::ranges::any_of(shard.authority.get_metadata().sessions, [&](const auto& entry) {
+    return !entry.second.is_closed() && entry.second.node_name() == name;
+  });
+}
+
+bool has_open_session(const CityState& state, const std::string& name) {
+  return std::ranges::any_of(state.get_shards(),
+                             [&](const auto& shard) { return has_open_session(shard, name); });
+}
+
+// Returns whether the name was known.
+bool erase_node(const std::string& name, NodeList& nodes) {
+  return std::erase_if(nodes, [&](const KnownNode& node) { return node.name == name; }) != 0;
+}
+
+void add_running_node(KnownNode node, bool is_new_process, NodeList& nodes) {
+  const auto known = std::ranges::find(nodes, node.name, &KnownNode::name);
+  if (known != nodes.end() && is_running(*known)) {
+    known->shard = node.shard;
+    return;
+  }
+  if (!erase_node(node.name, nodes) && is_new_process) {
+    const auto latest = std::find_if(nodes.rbegin(), nodes.rend(), [](const KnownNode& other) {
+      return !is_running(other) && other.state != changing_shard;
+    });
+    if (latest == nodes.rend()) {
+      node.state = additional;
+    } else {
+      nodes.erase(std::prev(latest.base()));
     }
   }
-  return count;
+  nodes.push_back(std::move(node));
+}
+
+// A replacement can open its session before the takeover, as after a power loss. Returns whether
+// one has started since the leader's last contact with the failed node.
+bool assign_early_replacement(const proto::Record& record, const ShardMetadata& metadata,
+                              NodeList& nodes) {
+  const std::int64_t contact_time_us =
+      std::max(record.wall_time_us() - std::int64_t{record.takeover().silence_ms()} * 1'000,
+               metadata.leader_starts.empty() ? 0 : metadata.leader_starts.rbegin()->second);
+  const auto replacement = std::ranges::find_if(nodes, [&](const KnownNode& node) {
+    return node.state == additional && node.time_us >= contact_time_us &&
+           node.time_us <= record.wall_time_us() + max_clock_skew_us;
+  });
+  if (record.takeover().silence_ms() == 0 || replacement == nodes.end()) return false;
+  replacement->state = running;
+  return true;
+}
+
+void add_departure(ShardId shard, const proto::Record& record, const std::string& name,
+                   const CityState& state, NodeList& nodes) {
+  // A restarted node may open its session before the takeover of its former one.
+  if (has_open_session(state, name)) return;
+  erase_node(name, nodes);
+  KnownNode node{name, failed, shard, record.wall_time_us()};
+  if (record.takeover().reason() == proto::Takeover::REASON_DRAINED) {
+    node.state = record.takeover().is_changing_shard() ? changing_shard : drained;
+  } else if (assign_early_replacement(
+                 record, state.get_shards()[to_number(shard)].authority.get_metadata(), nodes)) {
+    return;
+  }
+  nodes.push_back(std::move(node));
+  if (std::ranges::count(nodes, drained, &KnownNode::state) > max_drained_node_count)
+    nodes.erase(std::ranges::find(nodes, drained, &KnownNode::state));
 }
 
 }  // namespace
 
-std::optional<std::string> find_failed_node(const proto::Record& record,
-                                            const Authority& authority) {
-  const proto::Takeover& takeover = record.takeover();
-  if (takeover.reason() != proto::Takeover::REASON_DISCONNECTED &&
-      takeover.reason() != proto::Takeover::REASON_TIMEOUT) {
-    return std::nullopt;
-  }
+std::optional<std::string> find_departing_node(const proto::Record& record,
+                                               const Authority& authority) {
+  if (record.takeover().reason() == proto::Takeover::REASON_CLOSED) return std::nullopt;
   const auto& sessions = authority.get_metadata().sessions;
-  const auto session = sessions.find(SessionId{takeover.session()});
+  const auto session = sessions.find(SessionId{record.takeover().session()});
   if (session == sessions.end() || session->second.is_closed()) return std::nullopt;
   return session->second.node_name();
 }
 
-// A restarted node may open its session before or after the takeover of its former one.
-void update_failed_nodes(const proto::Record& record, const std::optional<std::string>& failed_node,
-                         const CityState& state, HistoryWriter& writer) {
-  if (failed_node && count_open_sessions(state, *failed_node) == 0) {
-    writer.add_failed_node({*failed_node, record.wall_time_us()});
+void update_failed_nodes(ShardId shard, const proto::Record& record,
+                         const std::optional<std::string>& departing_node, const CityState& state,
+                         HistoryWriter& writer) {
+  if (!record.has_takeover() && !record.has_open_session()) return;
+  NodeList nodes = writer.read_nodes();
+  if (departing_node) add_departure(shard, record, *departing_node, state, nodes);
+  if (record.has_open_session()) {
+    const proto::OpenSession& open = record.open_session();
+    add_running_node({open.node_name(), running, shard, record.wall_time_us()},
+                     open.is_first_session(), nodes);
   }
-  if (!record.has_open_session()) return;
-  const proto::OpenSession& open = record.open_session();
-  const bool has_returned = writer.remove_failed_node(open.node_name()) ||
-                            count_open_sessions(state, open.node_name()) > 1;
-  if (!has_returned && open.is_first_session()) writer.remove_latest_failed_node();
+  // A rejection or a restore closes a session, which is no failure of its node.
+  std::erase_if(nodes, [&](const KnownNode& node) {
+    return is_running(node) && node.shard == shard && !has_open_session(state, node.name);
+  });
+  writer.replace_nodes(nodes);
+}
+
+void update_failed_nodes_after_gap(ShardId shard, std::int64_t time_us, const CityState& state,
+                                   HistoryWriter& writer) {
+  const CityState::Shard& present = state.get_shards()[to_number(shard)];
+  NodeList nodes = writer.read_nodes();
+  for (const KnownNode& node : NodeList(nodes)) {
+    if (!is_running(node) || node.shard != shard || has_open_session(present, node.name)) continue;
+    erase_node(node.name, nodes);
+    nodes.push_back({node.name, left_in_gap, shard, time_us});
+  }
+  // The known names go first, so that a new one does not replace a node that has returned.
+  const NodeList known_nodes = nodes;
+  for (const bool is_known : {true, false}) {
+    for (const auto& [id, session] : present.authority.get_metadata().sessions) {
+      const std::string& name = session.node_name();
+      if (session.is_closed() ||
+          (std::ranges::count(known_nodes, name, &KnownNode::name) != 0) != is_known) {
+        continue;
+      }
+      add_running_node({name, running, shard, /*time_us=*/0}, /*is_new_process=*/true, nodes);
+    }
+  }
+  writer.replace_nodes(nodes);
 }
 
 }  // namespace nimbara::history

@@ -1,4 +1,7 @@
 // The simulation nodes that have failed, and have neither returned nor been replaced.
+//
+// A process with a new name replaces the node that has left last, whether that has failed or was
+// drained. So a planned restart clears no other node's failure.
 #pragma once
 
 #include <optional>
@@ -8,13 +11,18 @@
 
 namespace nimbara::history {
 
-// Returns the name of the node whose failure `record` reports. Call it before `authority` applies
-// the record, which removes the session.
-[[nodiscard]] std::optional<std::string> find_failed_node(const proto::Record& record,
-                                                          const Authority& authority);
+// Returns the name of the node whose open session `record` takes over. Call it before `authority`
+// applies the record, which removes the session.
+[[nodiscard]] std::optional<std::string> find_departing_node(const proto::Record& record,
+                                                             const Authority& authority);
 
-// `state` has accepted `record`, and `failed_node` is the result of find_failed_node for it.
-void update_failed_nodes(const proto::Record& record, const std::optional<std::string>& failed_node,
-                         const CityState& state, HistoryWriter& writer);
+// `shard` has accepted `record`, and `departing_node` is the result of find_departing_node for it.
+void update_failed_nodes(ShardId shard, const proto::Record& record,
+                         const std::optional<std::string>& departing_node, const CityState& state,
+                         HistoryWriter& writer);
+
+// Compares the known nodes of `shard` with the state that follows a gap.
+void update_failed_nodes_after_gap(ShardId shard, std::int64_t time_us, const CityState& state,
+                                   HistoryWriter& writer);
 
 }  // namespace nimbara::history

@@ -145,19 +145,11 @@ void HistoryWriter::extend_last_gap(ShardId shard, std::int64_t min_end_us) {
       .run(min_end_us, shard);
 }
 
-void HistoryWriter::add_failed_node(const FailedNode& node) {
+void HistoryWriter::replace_nodes(const std::vector<KnownNode>& nodes) {
   begin_transaction();
-  database_.prepare("REPLACE INTO failed_nodes VALUES (NULL,?,?)").run(node.name, node.time_us);
-}
-
-bool HistoryWriter::remove_failed_node(const std::string& name) {
-  begin_transaction();
-  return database_.prepare("DELETE FROM failed_nodes WHERE name = ? RETURNING 1").bind(name).step();
-}
-
-void HistoryWriter::remove_latest_failed_node() {
-  begin_transaction();
-  database_.execute("DELETE FROM failed_nodes WHERE id = (SELECT max(id) FROM failed_nodes)");
+  database_.execute("DELETE FROM nodes");
+  Statement insert = database_.prepare("INSERT INTO nodes VALUES (NULL,?,?,?,?)");
+  for (const KnownNode& node : nodes) insert.run(node.name, node.state, node.shard, node.time_us);
 }
 
 void HistoryWriter::add_movement(const Cell& cell, std::int64_t start_us, std::string_view tracks) {

@@ -41,10 +41,8 @@ class HistoryWriter {
   [[nodiscard]] CauseTracker& open_causes();
   void add_gap(const Gap& gap);
   void extend_last_gap(ShardId shard, std::int64_t min_end_us);
-  void add_failed_node(const FailedNode& node);
-  // Returns whether the node was listed.
-  bool remove_failed_node(const std::string& name);
-  void remove_latest_failed_node();
+  [[nodiscard]] std::vector<KnownNode> read_nodes() { return read_known_nodes(database_); }
+  void replace_nodes(const std::vector<KnownNode>& nodes);
   // `tracks` is a serialized proto::MovementWindow.
   void add_movement(const Cell& cell, std::int64_t start_us, std::string_view tracks);
   // Both drop the oldest rows that are beyond `retention`.

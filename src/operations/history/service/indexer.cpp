@@ -122,6 +122,7 @@ void Indexer::consume_state(ShardId shard, const StreamElement& element) {
       std::max(state_time_us_.value_or(to_time_us(WallTime::clock::now())), read_min_gap_end_us());
   write_gap({shard, get_successor(cursor.log_index), element.index, cursor.time_us, end_us});
   add_world_keys(parse_shard_state(element.bytes, element.index), cursor.time_us, writer_);
+  update_failed_nodes_after_gap(shard, end_us, state_, writer_);
   cursor.log_id = state_.get_shard(shard).log_id;
   cursor.log_index = element.index;
   const proto::LogLineage& lineage = authority.get_metadata().lineage;
@@ -141,7 +142,7 @@ void Indexer::consume_entry(ShardId shard, const StreamElement& element,
   // Only a gap lets a shard pass a record that it depends on. That gap then follows this record,
   // and all that was read before it, whatever their clocks say.
   const std::vector<ShardId> dependent_shards = state_.list_shards_ahead_of(shard);
-  const std::optional<std::string> failed_node = find_failed_node(record, state.authority);
+  const std::optional<std::string> departing_node = find_departing_node(record, state.authority);
   const ApplyResult result = state.authority.apply(element.index, record);
   state.authority.set_operation_observer({});
   if (shard == ShardId{} && record.is_leader_start())
@@ -161,7 +162,7 @@ void Indexer::consume_entry(ShardId shard, const StreamElement& element,
     }
     if (result.verdict == proto::VERDICT_ACCEPTED) {
       write_entries(shard, record, result);
-      update_failed_nodes(record, failed_node, state_, writer_);
+      update_failed_nodes(shard, record, departing_node, state_, writer_);
     }
     extractor_.drop_entries();
     for (const ShardId other : dependent_shards)
@@ -354,9 +355,14 @@ void Indexer::write_keys(const proto::Record& record, const Authority& authority
 }
 
 void Indexer::write_gap(const Gap& gap) {
-  spdlog::error(
-      "the history has a gap: entries {} to {} of shard {} were trimmed before they were read",
-      to_number(gap.first_index), to_number(gap.last_index), to_number(gap.shard));
+  if (state_time_us_ && gap.first_index == LogIndex{1}) {
+    spdlog::info("the restored history of shard {} starts after entry {}", to_number(gap.shard),
+                 to_number(gap.last_index));
+  } else {
+    spdlog::error(
+        "the history has a gap: entries {} to {} of shard {} were trimmed before they were read",
+        to_number(gap.first_index), to_number(gap.last_index), to_number(gap.shard));
+  }
   writer_.add_gap(gap);
   if (jump_state_ != JumpState::disabled) writer_.add_sequence_jump(JumpCause::gap);
 }

@@ -1,6 +1,6 @@
 // A gateway's wall clock is 2 min ahead of the console's. It admits players, but the console says that it refuses
 // connections. --control omits the offset.
-import { Cluster, IS_CONTROL, expectEqual, sleep } from "../../harness/index.js";
+import { Cluster, IS_CONTROL, expectEqual, pollCondition, sleep } from "../../harness/index.js";
 import { preloadClockLibrary, setClockOffset } from "../../harness/wall_clock.js";
 import { requireClockLibrary } from "../../harness/clock_library.js";
 
@@ -16,3 +16,9 @@ const cluster = await Cluster.start({
 await cluster.connectClient("ada");
 await sleep(5000);
 expectEqual("the console's problems", (await cluster.requireApi("status")).problems, []);
+if (!IS_CONTROL) {
+  setClockOffset(cluster, 7_200_000);
+  const hasClockProblem = async () => (await cluster.requireApi("status")).problems.some((problem) => problem.includes("its clock is over 60 min ahead"));
+  await pollCondition(hasClockProblem, 10_000);
+  expectEqual("whether a problem names an offset of 2 h, at which the console can't log in", await hasClockProblem(), true);
+}
