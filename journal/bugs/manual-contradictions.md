@@ -42,3 +42,20 @@ intended, and *open* that the system is still wrong.
 | O20 | `PENDING`; order | Page: a pending operation can be refused, and operations are only sent in order. |
 | O21 | Sessions in upgrades | Page: a new client protocol ends them. |
 | O22 | `find_nearby`'s 128 | Limit: it is the radius in metres, and no count. |
+
+## The manual of 0.5.0
+
+A second list had 15 contradictions in the core's pages and 12 in the operator's, and a tester who followed the manual
+added nine passages. A model checked them by reading; the `systemctl` commands were not run.
+
+| Subject | Verdict |
+|---|---|
+| A shop's lock; who sees `controller` fields; `on_create`; the city's `level` as a path; the extent and the line of sight on a level | Page |
+| A shard that waits after a restart; the times of a gateway switch and of a lost session; `can_fly` above the ceiling | Page |
+| 9 or 16 replicas; erased data behind an idle reader; `drain` of the last node; whom a takeover stops; `--without-erasures` | Page |
+| Moving a city; stopping it under systemd; `uncouple` without a parent; the C clients are in no package | Page |
+| The packages' links and import files | [Fixed](packaged-manual-links.md) |
+| A restore without a history logged an error | Fixed: it logs where the new history starts. |
+| Overtaking events; the secret's rotation; `NIMBARA_JOIN_TOKEN` under `up`; a bag with over 128 items | Fixed earlier |
+| A hung node's repeated timeouts; a full shard's timers; a stopped shard's effects; `--from-replicas` | The promise stays; see the README's known issues. |
+| Area events from 0.25 s before an entry; a taken key among over 16 MiB of placements; the player limit after a restore of several shards; a crossing of over 4 slots; snapshots above 8 GiB; metrics without TLS | The promise stays, and the other page states where the system falls short of it. |

@@ -415,6 +415,7 @@ function nimbara.set_destination(npc, speed, destination, options) end
 ---@param parent Object
 function nimbara.couple(child, parent) end
 
+---Refuses the handler with `not_coupled` if `child` has no parent.
 ---@param child Object
 function nimbara.uncouple(child) end
 
