@@ -10,3 +10,6 @@ damage.
 **Fix.** Every run of an attack uses the path of its first run, whatever it has waited for.
 
 **Test.** `fixed/events/membership_change_cancels_hit.js`.
+
+**Regression,** by a model tester of the clients. A target that was teleported 500 m away during the wait was hit there. A teleport now
+discards the kept path (`fixed/handlers/waiting_hit_crosses_teleport.js`).

@@ -9,3 +9,6 @@
   now applied to the saved entry, and counts as no read.
 - **Tests.** `fixed/handlers/page_mixes_own_object`.
 - **Cost.** A handler that changes a listed object before its query repeats the query if that object changes.
+- **Second regression,** by a model tester of the clients. A rerun's assignment made no difference if another handler had just assigned the
+  same value, so the older page showed the overwritten one. Every assigned field now replaces the entry's
+  (`fixed/handlers/page_lacks_own_assignment`). Hashing whether an assignment differs was rejected: it would repeat unrelated queries.

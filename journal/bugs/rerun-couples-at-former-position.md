@@ -9,3 +9,6 @@
   other positions than the saved ones (`fixed/handlers/rerun_misses_object_created_at_moving_one`).
 - **Tests.** `fixed/handlers/rerun_couples_at_former_position`.
 - **Cost.** None.
+- **Incomplete at first,** as a model tester of the clients showed. `couple` read the other's pose again, which is not replayed after a
+  lookup, and it skipped a trailer that the handler had just moved. `ReplayOffsets` now keeps the offsets as of each placement
+  (`fixed/handlers/lookup_before_couple_leaves_rider_behind`).

@@ -8,3 +8,5 @@
   every search near its object (`fixed/handlers/failed_migration_blocks_searches`).
 - **Tests.** `fixed/handlers/search_shows_unmigrated_fields`.
 - **Cost.** If the migration fails, those handlers wait until it is corrected, like queries.
+- **Second regression,** by a model tester of the clients. Only `__index` waited, so returning, copying or iterating the entry lost its
+  `fields`. Every raw read of the table now waits too (`fixed/handlers/unmigrated_search_entry_loses_fields`).

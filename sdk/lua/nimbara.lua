@@ -217,7 +217,7 @@ function nimbara.on_key_claim(handler) end
 ---@class Hit
 ---@field amount integer In before_damage the damage to deal, and afterwards the health lost.
 ---@field health integer In before_damage the health before the hit, and afterwards the health left.
----@field attacker? Object Reading a distant attacker delays the hit, which counts toward max_rewind_ms.
+---@field attacker? Object Reading a distant attacker delays the hit, which a teleport of the target then evades.
 ---@field target Object
 ---@field weapon? Object Only an attack has this field and the later ones.
 ---@field weapon_type? string

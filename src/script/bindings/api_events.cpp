@@ -40,7 +40,12 @@ int send_message(lua_State* state, Invocation& invocation) {
       lua_isnil(state, contents + 1) ? 0 : read_payment(state, contents + 1, sender);
   const std::vector<ObjectId> items =
       read_sent_items(state, contents + 2, transaction.get_store(), sender.id);
-  invocation.save_bound_tables();
+  invocation.save_bound_tables([&](const Object& object) {
+    return !object.is_root() && std::ranges::any_of(items, [&](ObjectId item) {
+      return item == object.id ||
+             std::ranges::count(transaction.get_store().collect_contents(item), object.id) > 0;
+    });
+  });
   transaction.send_message(sender.id, target, amount, items, payload);
   return 0;
 }

@@ -26,7 +26,12 @@ Object read_held_item(lua_State* state, Invocation& invocation, int index, Objec
   game::require(item != nullptr && item->holder == holder, proto::RESULT_ITEM_NOT_HELD);
   const ObjectId id = item->id;
   static_cast<void>(invocation.migrate_object(id));
-  invocation.save_bound_tables();
+  const ObjectStore& store = invocation.get_transaction().get_store();
+  const std::string type_name = game::get_type_name(store.get(id));
+  invocation.save_bound_tables([&](const Object& object) {
+    return !object.is_root() && (game::get_type_name(object) == type_name ||
+                                 std::ranges::count(store.collect_contents(id), object.id) > 0);
+  });
   return invocation.get_object(id);
 }
 

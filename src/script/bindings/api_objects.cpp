@@ -81,6 +81,7 @@ int create_object(lua_State* state, Invocation& invocation) {
   type != nullptr ? request.set_type_name(name) : request.set_kind(kind);
   if (game::has_position(kind)) *request.mutable_pose() = to_proto(read_pose(state, options));
   const ObjectId id = game::create_object(transaction, Object{}, request);
+  invocation.get_replay_offsets().record_placement({&id, 1});
   if (!invocation.get_handlers().find(HandlerType::create, name).empty())
     invocation.save_script_state(id, {});
   apply_object_options(state, id, options + 1);
@@ -96,15 +97,15 @@ int delete_object(lua_State* /*state*/, Invocation& invocation) {
 // A rerun may have placed `root` relative to a replayed pose of `other`, which has moved on since.
 void follow_movement(Invocation& invocation, const Object& root, const Object& other) {
   game::Transaction& transaction = invocation.get_transaction();
-  const auto is_placed = [&](ObjectId id) {
-    return transaction.has_teleported(id) || transaction.is_new_id(id);
-  };
-  if (!is_placed(root.id) || is_placed(other.id) || !transaction.has_read_pose(other.id)) return;
-  const Vector3 movement = other.pose.position - invocation.read_root_pose(other).position;
-  if (movement == Vector3{}) return;
+  if (!transaction.has_teleported(root.id) && !transaction.is_new_id(root.id)) return;
+  const ObjectStore& store = transaction.get_store();
+  ReplayOffsets& offsets = invocation.get_replay_offsets();
+  const Vector3 offset = offsets.find_offset(root.id, store.collect_group(other));
+  if (offset == Vector3{}) return;
   Pose destination = root.pose;
-  destination.position = destination.position + movement;
+  destination.position = destination.position + offset;
   game::teleport(transaction, root, destination);
+  offsets.erase_placement(store.collect_group(store.get(root.id)));
 }
 
 int couple(lua_State* /*state*/, Invocation& invocation) {

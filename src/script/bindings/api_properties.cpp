@@ -146,6 +146,7 @@ int set_property(lua_State* state, Invocation& invocation) {
   proto::PublicState public_state = game::get_public_state(*object.data);
   if (name == "name") {
     public_state.set_name(read_text(state, 3, game::max_name_byte_count));
+    invocation.get_assignments().emplace_back(object.id, nullptr);
   } else if (name == "lock_name") {
     public_state.set_lock_name(read_text(state, 3, game::max_name_byte_count));
   } else if (name == "price") {

@@ -31,11 +31,19 @@ std::string encode_entry_values(const proto::IndexQuery& query, const proto::Obj
                      game::get_public_state(data).name(), values.SerializeAsString());
 }
 
-// Adds the difference between `before` and `after` to `saved`, which may be older than both.
-void apply_own_changes(const Object& before, const Object& after, proto::Object& saved) {
+// Adds the difference between `before` and `after` to `saved`, which may be older than both. So an
+// assignment counts even if it makes no difference.
+void apply_own_changes(Invocation& invocation, const Object& before, const Object& after,
+                       proto::Object& saved) {
+  const auto& assignments = invocation.get_assignments();
   proto::ObjectData& data = *saved.mutable_data();
   std::map<std::string, proto::Value> values = game::collect_saved_fields(data);
   std::map<std::string, proto::Value> former_values = game::collect_saved_fields(*before.data);
+  for (const auto& [id, field] : assignments) {
+    if (id != after.id || field == nullptr) continue;
+    former_values.erase(field->name());
+    values.erase(field->name());
+  }
   for (const auto& [name, value] : game::collect_saved_fields(*after.data)) {
     const auto former = former_values.extract(name);
     if (!former || !game::are_equal(former.mapped(), value)) values[name] = value;
@@ -52,21 +60,30 @@ void apply_own_changes(const Object& before, const Object& after, proto::Object&
   proto::PublicState public_state = game::get_public_state(data);
   public_state.clear_fields();
   const std::string name = game::get_public_state(*after.data).name();
-  if (name != game::get_public_state(*before.data).name()) public_state.set_name(name);
+  if (name != game::get_public_state(*before.data).name() ||
+      std::ranges::count(assignments, BoundTables::FieldKey{after.id, nullptr}) > 0) {
+    public_state.set_name(name);
+  }
   data.set_server_state(server_state.SerializeAsString());
   data.set_public_state(public_state.SerializeAsString());
   data.clear_controller_state();
   data.set_balance(data.balance() + after.data->balance() - before.data->balance());
-  if (before.pose != after.pose) *saved.mutable_pose() = to_proto(after.pose);
+  if (before.pose != after.pose || invocation.get_transaction().has_teleported(after.id))
+    *saved.mutable_pose() = to_proto(after.pose);
 }
 
 // Returns the saved page, with the changes that the transaction has made so far.
 proto::IndexPage fetch_page(lua_State* state, Invocation& invocation,
                             const proto::IndexQuery& query) {
   const game::Transaction& transaction = invocation.get_transaction();
-  invocation.save_bound_tables();
+  invocation.save_bound_tables([&](const Object& object) {
+    return !query.omits_objects() &&
+           (query.has_schema() ? read_type_name(*object.data) == query.schema().type_name()
+                               : game::get_kind(object) == proto::KIND_PLAYER_CHARACTER);
+  });
   const auto& touched_objects = transaction.get_editor().get_touched_objects();
-  Sandbox::get(state).consume_instructions(query_cost + field_cost * std::ssize(touched_objects));
+  Sandbox::get(state).consume_instructions(query_cost + field_cost * std::ssize(touched_objects) +
+                                           std::ssize(invocation.get_assignments()));
   const auto find_key = [&](const Object* object) -> std::optional<std::string> {
     const auto key = object != nullptr ? make_query_key(query, *object) : std::nullopt;
     return key && is_in_range(query, *key) ? key : std::nullopt;
@@ -96,6 +113,11 @@ proto::IndexPage fetch_page(lua_State* state, Invocation& invocation,
     if (former_key) saved_query.set_max_entry_count(saved_query.max_entry_count() + 1);
     if (key) changed_entries.push_back(make_index_entry(query, std::move(*key), *object));
   }
+  for (const auto& [id, field] : invocation.get_assignments()) {
+    const Object* object = transaction.get_store().find(id);
+    if (object != nullptr && !query.omits_objects() && !changed_ids.contains(id))
+      edited_objects.try_emplace(id, object, object);
+  }
   const proto::IndexPage* saved_page =
       invocation.get_host().request_page(saved_query, invocation.start_query(query.start_key()));
   if (saved_page == nullptr) invocation.wait_for_rerun();
@@ -105,7 +127,8 @@ proto::IndexPage fetch_page(lua_State* state, Invocation& invocation,
     const ObjectId id = read_key_id(entry.key());
     if (const auto edited = edited_objects.find(id); edited != edited_objects.end()) {
       const auto [before, after] = edited->second;
-      apply_own_changes(*before, *after, *changed_entries.emplace_back(entry).mutable_object());
+      apply_own_changes(invocation, *before, *after,
+                        *changed_entries.emplace_back(entry).mutable_object());
     } else if (!changed_ids.contains(id)) {
       entries.push_back(&entry);
     }

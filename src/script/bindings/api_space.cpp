@@ -10,6 +10,7 @@
 #include "game/transaction/objects.h"
 #include "protocol/codec/conversions.h"
 #include "script/bindings/api.h"
+#include "script/sandbox/freezing.h"
 
 namespace nimbara::script {
 namespace {
@@ -78,6 +79,8 @@ int teleport(lua_State* state, Invocation& invocation) {
   game::require_instance(invocation.get_transaction(), destination.instance, object.id);
   gather_carried_characters(invocation.get_transaction(), object.id);
   game::teleport(invocation.get_transaction(), object, destination);
+  const ObjectStore& store = invocation.get_transaction().get_store();
+  invocation.get_replay_offsets().record_placement(store.collect_group(store.get(object.id)));
   return 0;
 }
 
@@ -149,9 +152,12 @@ std::vector<Object> collect_nearby(Invocation& invocation, const Search& search)
   return objects;
 }
 
-// The __index of an entry without `fields`. Its upvalues are the object and its state_version.
+// The __index and the raw read hook of an entry without `fields`. Its upvalues are the object and
+// its state_version.
 int await_fields(lua_State* state, Invocation& invocation) {
-  if (lua_type(state, 2) != LUA_TSTRING || get_string(state, 2) != "fields") return 0;
+  const bool is_raw_read = lua_gettop(state) == 0;
+  if (!is_raw_read && (lua_type(state, 2) != LUA_TSTRING || get_string(state, 2) != "fields"))
+    return 0;
   invocation.get_host().request_migration(
       read_object_id(state, lua_upvalueindex(1)),
       static_cast<std::uint32_t>(lua_tointeger(state, lua_upvalueindex(2))));
@@ -176,11 +182,13 @@ void push_nearby_object(lua_State* state, const game::Content& content, const Ob
   lua_setfield(state, -2, "distance");
 
   if (has_fields_of_other_version(content, object)) {
-    lua_createtable(state, 0, 1);
+    lua_createtable(state, 0, 2);
     push_object(state, object.id);
     lua_pushinteger(state, object.data->state_version());
     lua_pushcclosure(state, bind<await_fields>, 2);
-    lua_setfield(state, -2, "__index");
+    lua_pushvalue(state, -1);
+    lua_setfield(state, -3, "__index");
+    set_raw_read_hook(state);
     lua_setmetatable(state, -2);
     return;
   }

@@ -1,10 +1,13 @@
 #include "script/bindings/bound_tables.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <ranges>
 #include <span>
 
 #include "script/sandbox/iteration.h"
+#include "script/sandbox/limits.h"
 
 namespace nimbara::script {
 namespace {
@@ -23,8 +26,11 @@ void convert_empty_tables(proto::Value& value) {
 
 }  // namespace
 
-// The table has just been converted from or to a Value, so its size and depth are limited.
-void TableSnapshots::append_reachable() {
+void TableSnapshots::append_reachable(int depth) {
+  if (depth == max_value_depth) {
+    Sandbox::get(state_).abort(fmt::format(
+        "the table of a field nests more than {} tables, or contains itself", max_value_depth));
+  }
   luaL_checkstack(state_, LUA_MINSTACK, nullptr);
   const int table = lua_gettop(state_);
   push_run_table(state_, storage_);
@@ -39,7 +45,7 @@ void TableSnapshots::append_reachable() {
   lua_pushnil(state_);
   append_top();
   for (lua_pushnil(state_); lua_next(state_, table) != 0;)
-    lua_istable(state_, -1) ? append_reachable() : lua_pop(state_, 1);
+    lua_istable(state_, -1) ? append_reachable(depth + 1) : lua_pop(state_, 1);
   lua_settop(state_, table - 1);
 }
 

@@ -16,7 +16,7 @@ class TableSnapshots {
 
   [[nodiscard]] lua_Integer get_size() const { return size_; }
   // Copies the table at the top of the stack and the writable tables in it, and pops it.
-  void append_reachable();
+  void append_reachable(int depth = 0);
   // Restores the tables that were appended after get_size had returned `offset`.
   void restore_tables(lua_Integer offset);
   void truncate_to(lua_Integer size) { size_ = size; }
@@ -55,7 +55,8 @@ class BoundTables {
   // any other table, which would overwrite that.
   void record_assignment(const FieldKey& key, int index, const proto::Value& value);
 
-  // Requires that the tables have just been saved. Savepoints nest, and each must be released.
+  // Requires that the valid tables have just been saved. Savepoints nest, and each must be
+  // released.
   [[nodiscard]] Savepoint create_savepoint();
   void roll_back(const Savepoint& savepoint);
   void release_savepoint(const Savepoint& savepoint);

@@ -119,6 +119,7 @@ Pose Invocation::read_root_pose(const Object& root) {
   digest_.add_number(host_->get_pose_version(root.id));
   const auto pose = hold_input<Pose>("", [&] { return root.pose; });
   digest_.add_pose(pose);
+  replay_offsets_.record_read(root.id, root.pose.position - pose.position);
   return pose;
 }
 
@@ -184,11 +185,13 @@ void Invocation::add_party(ObjectId id) {
 }
 
 void Invocation::attempt_call(const std::function<bool()>& call) {
-  save_bound_tables();
+  save_bound_tables([](const Object&) { return false; });
   const game::Transaction::Savepoint savepoint = transaction_.get_savepoint();
   const BoundTables::Savepoint table_savepoint = bound_tables_.create_savepoint();
   const std::size_t assignment_count = assignment_log_.get_size();
+  const std::size_t assigned_field_count = assignments_.size();
   if (!call()) {
+    assignments_.resize(assigned_field_count);
     digest_.add_bytes("failure");
     assignment_log_.truncate_to(assignment_count);
     roll_back(savepoint);

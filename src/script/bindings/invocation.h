@@ -9,6 +9,7 @@
 #include "script/bindings/handler_table.h"
 #include "script/bindings/host.h"
 #include "script/bindings/read_digest.h"
+#include "script/bindings/replay_offsets.h"
 #include "script/bindings/saved_state.h"
 #include "script/bindings/values.h"
 
@@ -55,6 +56,7 @@ class Invocation {
   }
   // Returns the pose that the script sees. Built-in rules use the present one.
   [[nodiscard]] Pose read_root_pose(const Object& root);
+  [[nodiscard]] ReplayOffsets& get_replay_offsets() { return replay_offsets_; }
 
   // The queries of an on_create wait for no other, because those waits could form cycles.
   void mark_as_creation() { is_creation_ = true; }
@@ -93,8 +95,11 @@ class Invocation {
   // Runs one step of migrate_object.
   void advance_version(ObjectId id, const proto::TypeDefinition& type);
   [[nodiscard]] bool is_migrating() const { return is_migrating_; }
-  // Call it before a rule reads or copies whole objects.
-  void save_bound_tables();
+  // The assigned fields, also those whose value has not changed. A null field is the object's name.
+  [[nodiscard]] std::vector<BoundTables::FieldKey>& get_assignments() { return assignments_; }
+  // Call it before a rule reads or copies the objects for which `is_read` is true. The table of any
+  // other may be invalid for now, such as a sequence with a gap, and then stays unsaved.
+  void save_bound_tables(const std::function<bool(const Object&)>& is_read);
   // Saves the bound tables, and raises an error if a write to an assigned table is not saved. Call
   // it when a handler has returned.
   void finish_handler();
@@ -127,6 +132,8 @@ class Invocation {
   bool has_met_kept_create_call_ = false;
   std::vector<ObjectId> parties_;
   std::set<ObjectId> migrated_ids_;
+  std::vector<BoundTables::FieldKey> assignments_;
+  ReplayOffsets replay_offsets_;
   BoundTables bound_tables_{state_};
   AssignmentLog assignment_log_{state_};
   int charged_operation_count_ = 0;

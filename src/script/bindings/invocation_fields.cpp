@@ -59,6 +59,7 @@ void Invocation::write_fields(ObjectId id, const proto::Value::Table& table, int
 
 void Invocation::record_assignment(ObjectId id, const game::FieldAssignment& assignment,
                                    int index) {
+  assignments_.emplace_back(id, assignment.field);
   if (assignment.field->type() != proto::FieldDefinition::TYPE_TABLE) return;
   assignment_log_.record_assignment(AssignmentLog::Cause::assignment, *assignment.field, index);
   bound_tables_.record_assignment({id, assignment.field}, index, assignment.value);
@@ -97,27 +98,30 @@ void Invocation::unbind_removed_objects() {
   std::erase_if(bound_tables_.get_bindings(), is_removed);
 }
 
-void Invocation::save_bound_tables() {
+void Invocation::save_bound_tables(const std::function<bool(const Object&)>& is_read) {
   unbind_removed_objects();  // Those of a rollback, or of a built-in action.
   const ScriptPosition handler_position = sandbox_.default_position;
   for (BoundTables::Binding& binding : bound_tables_.get_bindings()) {
     const auto& [id, field] = binding.key;
     sandbox_.default_position = binding.position;
     bound_tables_.push_table(binding);
-    const proto::Value value = read_field_value(state_, *field, -1);
-    std::string bytes = value.SerializeAsString();
+    const std::optional<proto::Value> value = is_read(transaction_.get_store().get(id))
+                                                  ? read_field_value(state_, *field, -1)
+                                                  : try_read_value(state_, -1);
     lua_pop(state_, 1);
+    if (!value) continue;
+    std::string bytes = value->SerializeAsString();
     if (bytes == binding.saved_value) continue;
     static_cast<void>(migrate_object(id));  // A rollback may have undone the migration.
     require_writable(id);
-    game::set_field(transaction_, id, *field, value);
+    game::set_field(transaction_, id, *field, *value);
     binding.saved_value = std::move(bytes);
   }
   sandbox_.default_position = handler_position;
 }
 
 void Invocation::finish_handler() {
-  save_bound_tables();
+  save_bound_tables([](const Object&) { return true; });
   if (const auto* assignment = assignment_log_.find_unsaved_write(bound_tables_)) {
     sandbox_.default_position = assignment->position;
     if (assignment->cause == AssignmentLog::Cause::object_removal) {

@@ -14,7 +14,8 @@ namespace {
 
 constexpr std::int64_t max_small_table_key_count = 16;
 
-// Only their addresses matter. The first three are keys in a guard, and the others in the registry.
+// Only their addresses matter. The first four are keys in a metatable, the others in the registry.
+char raw_read_hook_key = 0;
 char contents_key = 0;
 char metatable_key = 0;
 char least_key_key = 0;
@@ -278,7 +279,17 @@ bool is_frozen(lua_State* state, int index) {
   return has_contents;
 }
 
+void set_raw_read_hook(lua_State* state) { lua_rawsetp(state, -2, &raw_read_hook_key); }
+
+void call_raw_read_hook(lua_State* state, int index) {
+  if (!lua_istable(state, index) || lua_getmetatable(state, index) == 0) return;
+  lua_rawgetp(state, -1, &raw_read_hook_key) == LUA_TNIL ? lua_pop(state, 1)
+                                                         : lua_call(state, 0, 0);
+  lua_pop(state, 1);
+}
+
 void push_contents(lua_State* state, int index) {
+  call_raw_read_hook(state, index);
   if (!is_frozen(state, index)) return lua_pushvalue(state, index);
   lua_getmetatable(state, index);
   lua_rawgetp(state, -1, &contents_key);

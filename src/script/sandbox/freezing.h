@@ -20,6 +20,10 @@ void freeze_reachable(lua_State* state, const char* message);
 void copy_entries(lua_State* state, int source, int destination);
 
 [[nodiscard]] bool is_frozen(lua_State* state, int index);
+// Pops a function into the metatable below it. A table that lacks entries so far has such a
+// metatable, and call_raw_read_hook calls the function without arguments.
+void set_raw_read_hook(lua_State* state);
+void call_raw_read_hook(lua_State* state, int index);
 // Pushes the table for raw reads of the table at `index`. Never give the result to a script.
 void push_contents(lua_State* state, int index);
 // Pushes the least key of a large frozen table, or nil for any other table. Returns its type.

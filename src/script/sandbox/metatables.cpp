@@ -151,6 +151,7 @@ void open_metatables(lua_State* state) {
 }
 
 int get_metatable(lua_State* state) {
+  call_raw_read_hook(state, 1);
   if (!lua_istable(state, 1)) {
     lua_pushnil(state);
   } else if (find_metafield(state, 1, "__metatable") == LUA_TNIL) {
@@ -162,6 +163,7 @@ int get_metatable(lua_State* state) {
 int set_metatable(lua_State* state) {
   luaL_checktype(state, 1, LUA_TTABLE);
   luaL_argexpected(state, lua_isnil(state, 2) || lua_istable(state, 2), 2, "nil or table");
+  call_raw_read_hook(state, 1);
   if (is_frozen(state, 1) || find_metafield(state, 1, "__metatable") != LUA_TNIL) {
     raise_error(state, "can't change the metatable of a constant or protected table");
   }

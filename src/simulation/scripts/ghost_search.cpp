@@ -8,6 +8,9 @@
 namespace nimbara::simulation {
 namespace {
 
+// A lent root may move on, by up to this distance before its restore.
+constexpr double lent_root_radius_m = 64;
+
 // Returns whether the ghost of the entry's root may be outdated in a way that `search` shows.
 bool is_unreported(const DepartureList::Entry& entry, const script::Search& search,
                    SessionContext& context) {
@@ -18,20 +21,55 @@ bool is_unreported(const DepartureList::Entry& entry, const script::Search& sear
          !context.ghost_feed.confirm_own_feed(*entry.save_time, context.environment.get_time());
 }
 
-}  // namespace
-
-bool GhostSearch::prepare_feeds(SessionContext& context, PartitionWriter& writer) const {
-  const std::int32_t radius = to_quanta(search.radius_m);
+bool request_cells(SessionContext& context, const Pose& center, double radius_m, Instant min_time) {
+  const std::int32_t radius = to_quanta(radius_m);
   const Vector3 extent{radius, radius, 0};
-  const auto& [instance, position] = std::tie(search.center.instance, search.center.position);
-  const Cell first = get_cell({instance, position - extent}, fine_cell_shift);
-  const Cell last = get_cell({instance, position + extent}, fine_cell_shift);
+  const Cell first = get_cell({center.instance, center.position - extent}, fine_cell_shift);
+  const Cell last = get_cell({center.instance, center.position + extent}, fine_cell_shift);
   const Instant now = context.environment.get_time();
   bool is_ready = true;
   for (Cell cell = first; cell.y <= last.y; ++cell.y) {
     for (cell.x = first.x; cell.x <= last.x; ++cell.x)
-      is_ready &= context.ghost_feed.request_ghosts(cell, now, arrival_time);
+      is_ready &= context.ghost_feed.request_ghosts(cell, now, min_time);
   }
+  return is_ready;
+}
+
+bool affects_search(const LoanChange& change, const script::Search& search,
+                    const ObjectStore& ghosts) {
+  const Object* ghost = ghosts.find(change.lent.id);
+  return search.finds_object(change.changed) || (ghost != nullptr && search.finds_object(*ghost));
+}
+
+// Requires the ghosts around change.lent, as of the loan's arrival. Returns nothing if they follow
+// its restore.
+std::optional<Object> find_unreported_state(const LoanChange& change, const ObjectStore& ghosts,
+                                            const LoanTable& loans) {
+  const Object* ghost = ghosts.find(change.lent.id);
+  if (const MessageId loan = loans.find_loan(change.lent.id); loan != MessageId{}) {
+    if (loan != change.loan) return std::nullopt;
+  } else if (ghost == nullptr || ObjectId{ghost->data->borrower()} != change.borrower) {
+    return std::nullopt;
+  }
+  Object root = change.changed;
+  if (ghost != nullptr && !change.is_repositioned) root.pose.position = ghost->pose.position;
+  return root;
+}
+
+}  // namespace
+
+bool GhostSearch::prepare_feeds(SessionContext& context, PartitionWriter& writer) const {
+  const Instant now = context.environment.get_time();
+  Instant min_time = arrival_time;
+  bool is_ready = true;
+  for (const auto& [id, change] : writer.get_loan_changes().get_changes()) {
+    if (!affects_search(change, search, context.ghost_feed.get_ghosts())) continue;
+    // The run can have read nothing that follows a later loan, so that needs no wait.
+    const Instant time = std::min(change.arrival_time, std::max(arrival_time, job_start_time));
+    min_time = std::max(min_time, time);
+    is_ready &= request_cells(context, change.lent.pose, lent_root_radius_m, time);
+  }
+  is_ready &= request_cells(context, search.center, search.radius_m, min_time);
   DepartureList& departures = writer.get_departures();
   departures.handle_saved(context.outbox.get_saved_sequence(), now);
   // The run can have read nothing that follows a later departure, so that needs no wait.
@@ -47,6 +85,15 @@ std::vector<Object> GhostSearch::collect_objects(SessionContext& context,
   const ObjectStore& ghosts = context.ghost_feed.get_ghosts();
   std::vector<Object> objects;
   HashSet<ObjectId> replaced_ids;
+  std::erase_if(writer.get_loan_changes().get_changes(), [&](const auto& entry) {
+    const auto& [id, change] = entry;
+    if (!affects_search(change, search, ghosts)) return false;
+    const std::optional<Object> root = find_unreported_state(change, ghosts, writer.get_loans());
+    if (!root) return change.arrival_time <= std::max(arrival_time, job_start_time);
+    replaced_ids.insert(id);
+    if (search.finds_object(*root) && !context.scripts.is_deleted(id)) objects.push_back(*root);
+    return false;
+  });
   for (const auto& entry : writer.get_departures().get_entries() | std::views::reverse) {
     const Object* ghost = ghosts.find(entry.root.id);
     const bool is_replaced =

@@ -13,7 +13,8 @@ struct GhostSearch {
 
   // Returns whether collect_objects would be recent enough. Otherwise it asks the feeds.
   [[nodiscard]] bool prepare_feeds(SessionContext& context, PartitionWriter& writer) const;
-  // The last state of a root that has left the partition replaces its older ghost.
+  // The last state of a root that has left the partition replaces its older ghost, and so does the
+  // partition's change of a borrowed one.
   [[nodiscard]] std::vector<Object> collect_objects(SessionContext& context,
                                                     PartitionWriter& writer) const;
 };

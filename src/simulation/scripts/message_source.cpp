@@ -169,9 +169,11 @@ JobResult MessageSource::run_message(const proto::Message& message) {
       return get_runtime()->run_message(transaction, host, message, payload.script());
     const auto [path, is_first_run] =
         messages_.at(ObjectId{message.target()}).attack_paths.try_emplace(message.id());
-    if (is_first_run) path->second = writer_.get_pose_history().get_path(transaction.get_actor());
+    const std::uint64_t pose_version = writer_.get_pose_version(transaction.get_actor_id());
+    if (is_first_run || path->second.pose_version != pose_version)
+      path->second = {pose_version, writer_.get_pose_history().get_path(transaction.get_actor())};
     return get_runtime()->run_attack(transaction, host, message, payload.health_change(),
-                                     path->second);
+                                     path->second.positions);
   };
   return jobs_.run_background_handler(
       ObjectId{message.target()}, get_retry_key(message), handler,

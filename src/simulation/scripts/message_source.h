@@ -28,13 +28,17 @@ class MessageSource final : public HandlerSource {
  private:
   using Messages = std::map<std::uint64_t, proto::Message>;  // By the order of their arrival.
 
+  // The target's path at an attack's first run. A wait does not outdate it, but a teleport does.
+  struct AttackPath {
+    std::uint64_t pose_version = 0;
+    std::vector<Vector3> positions;
+  };
   struct Inbox {
     Messages messages;
     // Those whose jobs wait, by RetryKey::name. Each has its key in `messages`.
     std::map<std::string, Messages::node_type> waiting_messages;
-    // By message id: the target's path at an attack's first run, which a wait must not outdate.
-    std::map<std::uint64_t, std::vector<Vector3>> attack_paths;
-    bool has_new_delivery = false;  // Since the last request for more.
+    std::map<std::uint64_t, AttackPath> attack_paths;  // By message id.
+    bool has_new_delivery = false;                     // Since the last request for more.
   };
 
   void add_message(const proto::Message& message);

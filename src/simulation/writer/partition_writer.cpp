@@ -294,7 +294,7 @@ void PartitionWriter::commit_transaction(game::Transaction& transaction) {
   for (const TouchedObject& touched : editor.get_touched_objects()) {
     if (const MessageId loan = loan_editor_ ? find_open_loan(touched.id) : MessageId{};
         loan != MessageId{}) {
-      if (transaction.has_teleported(touched.id)) ++loans_.get_entries().at(loan).reposition_count;
+      note_changed_loan(touched, loan, transaction.has_teleported(touched.id));
       continue;
     }
     note_changed_root(touched);
@@ -388,6 +388,20 @@ void PartitionWriter::claim_ids(std::uint32_t last_counter) {
   if (previous_writer != nullptr && previous_writer != this) previous_writer->flush_transactions();
   context_.writer_with_unsent_ids = this;
   context_.last_counter = last_counter;
+}
+
+void PartitionWriter::note_changed_loan(const TouchedObject& touched, MessageId loan,
+                                        bool is_teleported) {
+  LoanTable::Entry& entry = loans_.get_entries().at(loan);
+  if (is_teleported) ++entry.reposition_count;
+  // The store no longer has the copies.
+  const auto& copies = store_.get_messages().at(loan)->loan().roots();
+  const auto copy = std::ranges::find(copies, to_number(touched.id), &proto::Object::id);
+  if (!touched.before || touched.before->layers == 0 || copy == copies.end()) return;
+  const Object after = from_proto(*copy);
+  if (!has_visible_change(&*touched.before, &after)) return;
+  loan_changes_.add_change({*touched.before, after, is_teleported, loan,
+                            ObjectId{entry.message->target()}, entry.arrival_time});
 }
 
 void PartitionWriter::note_changed_root(const TouchedObject& touched) {

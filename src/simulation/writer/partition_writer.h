@@ -9,6 +9,7 @@
 #include "simulation/writer/creation_gate.h"
 #include "simulation/writer/departure_list.h"
 #include "simulation/writer/key_claim_tracker.h"
+#include "simulation/writer/loan_change_table.h"
 #include "simulation/writer/loan_table.h"
 #include "simulation/writer/pose_history.h"
 #include "simulation/writer/session_context.h"
@@ -90,6 +91,7 @@ class PartitionWriter {
   // Returns a number that changes when a transaction moves the root, or a loan brings a new copy.
   [[nodiscard]] std::uint64_t get_pose_version(ObjectId root) const;
   [[nodiscard]] DepartureList& get_departures() { return departures_; }
+  [[nodiscard]] LoanChangeTable& get_loan_changes() { return loan_changes_; }
   // Call it after the handoff or the seal of a root, while the store still has it.
   void record_departure(const Object& root);
   // Returns when the root, or its loan, has come to the partition; the minimum if it was created
@@ -151,6 +153,7 @@ class PartitionWriter {
   void report_invalid_loan(const Rejection& rejection, proto::Transaction record);
   [[nodiscard]] bool needs_seal(const TouchedObject& touched) const;
   void claim_ids(std::uint32_t last_counter);
+  void note_changed_loan(const TouchedObject& touched, MessageId loan, bool is_teleported);
   void note_changed_root(const TouchedObject& touched);
 
   SessionContext& context_;
@@ -170,6 +173,7 @@ class PartitionWriter {
   HashMap<ObjectId, std::uint32_t> reposition_counts_;
   HashMap<ObjectId, Instant> arrival_times_;
   DepartureList departures_;
+  LoanChangeTable loan_changes_;
 
   LoanTable loans_;
   CreationGate creation_gate_{context_, loans_};

@@ -37,6 +37,26 @@ TEST_F(TableFieldTest, NestedTableStaysBoundAfterAFailedPcall) {
             "{1={amount=1000,is_paid=false},2={amount=10,is_paid=true,is_tried=true}}");
 }
 
+TEST_F(TableFieldTest, TableMayHaveAGapDuringACallThatDoesNotReadIt) {
+  for (const std::string call :
+       {"pcall(error)", "nimbara.burn_item(nimbara.mint_item(alice, 'water'), alice)",
+        "nimbara.send_message(alice, alice, 'letter')"}) {
+    evaluate_text("alice.fields.history = {1, 2} local list = alice.fields.history list[1] = nil " +
+                  call + " list[1] = 3");
+    EXPECT_EQ(format_history(), "{1=3,2=2}") << call;
+  }
+}
+
+TEST_F(TableFieldTest, InvalidTableIsAnErrorOnceItIsRead) {
+  EXPECT_THAT(describe_run("alice.fields.history[2] = 1 pcall(error)"), HasSubstr("without gaps"));
+  EXPECT_THAT(describe_run(R"(
+    local water = nimbara.mint_item(alice, 'water', 2)
+    water.fields.notes[2] = 1 nimbara.split_stack(water, 1) water.fields.notes[2] = nil)"),
+              HasSubstr("without gaps"));
+  EXPECT_THAT(describe_run("local list = alice.fields.history list[1] = list pcall(error)"),
+              HasSubstr("contains itself"));
+}
+
 TEST_F(TableFieldTest, AssignmentCopiesTheTable) {
   evaluate_text(R"(
     local cart = nimbara.mint_item(alice, 'water').fields.notes
