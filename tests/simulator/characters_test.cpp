@@ -141,6 +141,51 @@ TEST_P(CharactersTest, DeletedCharacterKeepsItsGoodsAndRefusesLoginsAndPayments)
   EXPECT_EQ(city.log_in({"ada"}).character, first.character);
 }
 
+TEST(LastCharacterTest, DeletionWaitsUntilTheRemainingCharacterHasSavedItsUndeletion) {
+  UserCity city(1, {.limits = "max_character_count: 2", .shard_count = 4});
+  const ObjectId first = city.create_character("ada");
+  const ObjectId second = city.create_character("ada");
+  UserClient& staff = city.log_in({.account = "staff", .is_service = true});
+  city.log_out(city.log_in({"ada"}, second));
+  city.delete_character("ada", second);
+  const auto find_shard = [&](ObjectId id) {
+    const std::vector<ShardId> shards = city.list_shards();
+    return *std::ranges::find_if(shards, [&](ShardId shard) {
+      return city.get_leader_state(shard).get_store().contains(id);
+    });
+  };
+  const auto is_deleted = [&](ObjectId id) {
+    const Object& character = city.get_leader_state(find_shard(id)).get_store().get(id);
+    return game::get_controller_state(*character.data).user().deletion_wall_time_us() != 0;
+  };
+  const ShardId stopped_shard = find_shard(second);
+  const ShardId first_shard = find_shard(first);
+  ASSERT_THAT(stopped_shard,
+              testing::Not(testing::AnyOf(ShardId{}, first_shard, find_shard(staff.character))));
+  ASSERT_TRUE(is_deleted(second));
+  for (const SimulatedCity::Replica& replica : city.replicas) {
+    if (replica.shard == stopped_shard) replica.host->kill();
+  }
+  staff.host->post([&] {
+    staff.host->get_process<Client>()->send_action(
+        make_action(second, "staff { staff_name: 'sam' reason: 'appeal' undelete {} }"));
+  });
+  city.cluster.run_for(2s);
+
+  const UserClient& deletion =
+      city.start_request("ada", fmt::format("delete_character: {}", to_number(first)));
+  city.cluster.run_for(3s);
+
+  const Object& character = city.get_leader_state(first_shard).get_store().get(first);
+  EXPECT_EQ(game::get_controller_state(*character.data).user().deletion_wall_time_us(), 0);
+  for (const SimulatedCity::Replica& replica : city.replicas) {
+    if (replica.shard == stopped_shard) replica.host->restart();
+  }
+  city.wait_for_end(deletion);
+  EXPECT_TRUE(is_deleted(first));
+  EXPECT_FALSE(is_deleted(second));
+}
+
 TEST_P(CharactersTest, BanOfAnyCharacterCoversTheUser) {
   UserCity& city = start_city();
   const ObjectId first = city.create_character("ada");

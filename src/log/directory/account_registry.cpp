@@ -173,7 +173,14 @@ bool AccountRegistry::delete_character(const proto::AccountRequest& request, pro
   if (is_any_pending || users_.is_changing(request.account())) return false;
   reply.set_refusal(find_deletion_error(row, id));
   if (!reply.refusal().empty() || character == nullptr) return true;
-  if (character->saved_version() < row.version()) return false;
+  // A character that has yet to save its `undelete` can't be the one that remains.
+  const auto can_remain = [&](const Character& other) {
+    return &other != character && is_playable(other) && !users_.is_undeleting(ObjectId{other.id()});
+  };
+  if (character->saved_version() < row.version() ||
+      std::ranges::none_of(row.characters(), can_remain)) {
+    return false;
+  }
   start_deletion(row, id, deletion.nonce(), deletion.claims(), users_.get_wall_time_us());
   propose_row(request.account(), row);
   return false;

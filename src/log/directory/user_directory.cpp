@@ -76,6 +76,16 @@ bool UserDirectory::is_changing(const std::string& account) const {
   return entry != jobs_.end() && entry->second.is_changing;
 }
 
+bool UserDirectory::is_undeleting(ObjectId character) const {
+  return std::ranges::any_of(
+      authority_.get_store().get_message_table().collect_queue(user_directory_id),
+      [&](const auto& queued) {
+        const Staff staff = read_command(queued.id).staff;
+        return staff.command().has_undelete() && ObjectId{staff.target()} == character &&
+               staff.row_version() != 0;
+      });
+}
+
 void UserDirectory::propose_change(const std::string& account, proto::Record record) {
   const bool was_changing = std::exchange(jobs_[account].is_changing, true);
   NIMBARA_CHECK(!was_changing, "an account has two changes in flight");

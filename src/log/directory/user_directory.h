@@ -19,6 +19,8 @@ class UserDirectory {
 
   // Returns whether a change of the account is in flight, so that another one would be rejected.
   [[nodiscard]] bool is_changing(const std::string& account) const;
+  // Returns whether the row has an `undelete` of `character` that has no outcome yet.
+  [[nodiscard]] bool is_undeleting(ObjectId character) const;
   // `record` is a ClaimKey or a ChangeUser of `account`, which is not changing.
   void propose_change(const std::string& account, proto::Record record);
   // Starts to add the characters that the account's row lacks. Repeat it until the row is complete.
