@@ -1,5 +1,6 @@
 // The subcommand "import".
 #include <fstream>
+#include <random>
 
 #include "cli/administrator_access.h"
 #include "cli/options.h"
@@ -52,7 +53,8 @@ data_import::ImportTotals import_files(const ImportArguments& arguments) {
   ProgressBar progress;
   data_import::ImportOptions options = arguments.options;
   options.handle_progress = std::bind_front(&ProgressBar::show_progress, &progress);
-  options.was_request_repeated = [&] { return client.was_request_repeated(); };
+  std::random_device random;
+  options.import_id = std::uniform_int_distribution<std::uint64_t>()(random);
   return import_rows(read_files(arguments, definition, progress), definition, options,
                      send_request);
 }

@@ -48,6 +48,17 @@ bool has_user(const AuthorityState& directory, ObjectId character) {
   return listed == nullptr || !listed->is_erased();
 }
 
+bool is_service_character(const AuthorityState& directory, ObjectId character) {
+  if (!find_account_name(directory, character)) return false;
+  const UserTable& users = directory.metadata.users;
+  if (const auto row = users.find_row(users.find_user(character)))
+    return row->access().is_service();
+  const Object* object = directory.store.find(character);
+  proto::ControllerState state;
+  return object != nullptr && state.ParseFromString(object->data->controller_state()) &&
+         state.access().is_service();
+}
+
 proto::ControllerState read_current_state(const AuthorityState& directory, ObjectId character,
                                           proto::ControllerState saved_state) {
   const std::optional<std::string> account = find_account_name(directory, character);

@@ -24,6 +24,8 @@ struct AccountState {
                                                            ObjectId character);
 // Returns whether `character` has the key of an account, and is not being erased.
 [[nodiscard]] bool has_user(const AuthorityState& directory, ObjectId character);
+// Without a row, it knows only the characters in shard 0.
+[[nodiscard]] bool is_service_character(const AuthorityState& directory, ObjectId character);
 // Returns `saved_state`, which is that of `character`, with the present copy of its user's row.
 [[nodiscard]] proto::ControllerState read_current_state(const AuthorityState& directory,
                                                         ObjectId character,

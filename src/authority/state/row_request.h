@@ -18,8 +18,11 @@ namespace nimbara {
     reply.add_lacks_user(entry.is_created && entry.counter != 0 &&
                          !has_user(state, make_object_id(shard, {}, entry.counter)));
   }
-  for (const std::string& key : request.unique_keys())
-    reply.add_key_owners(to_number(state.keys.find_owner(key)));
+  for (const std::string& key : request.unique_keys()) {
+    const ObjectId owner = state.keys.find_owner(key);
+    reply.add_key_owners(to_number(owner));
+    reply.add_is_service(is_service_character(state, owner));
+  }
   return reply;
 }
 

@@ -55,6 +55,7 @@ class Planner {
   struct Account {
     std::vector<std::size_t> row_indexes;
     std::map<std::uint32_t, ObjectId> existing_characters;  // By number.
+    bool is_service = false;
   };
   using AccountMap = std::map<std::string_view, Account>;
 
@@ -107,6 +108,7 @@ class Planner {
       request.add_unique_keys(make_account_key(entry->first, number));
     });
     for (int index = 0; auto* entry : entries) {
+      entry->second.is_service |= reply.is_service(index);
       const ObjectId character{reply.key_owners(index++)};
       if (character != ObjectId{}) entry->second.existing_characters[number] = character;
     }
@@ -228,6 +230,11 @@ class Planner {
     std::optional<std::size_t> previous_index;
     for (const std::size_t index : account.row_indexes) {
       if (!is_new(index)) continue;
+      if (account.is_service) {
+        return report_row(
+            index, fmt::format("account: \"{}\" belongs to a service, which has only one character",
+                               name));
+      }
       if (is_foreign && !extends_accounts_) {
         return report_row(
             index,
@@ -265,6 +272,19 @@ class Planner {
 };
 
 }  // namespace
+
+bool is_row_created(const std::string& row_key, const RequestSender& send_request) {
+  proto::RowRequest request;
+  request.add_row_keys(row_key);
+  proto::ToReplica message;
+  message.set_row_request(request.SerializeAsString());
+  proto::RowReply reply;
+  if (!reply.ParseFromString(send_request(std::move(message)).row_reply()) ||
+      reply.is_created_size() != 1) {
+    throw std::runtime_error("the log has answered the request for a row with another reply");
+  }
+  return reply.is_created(0);
+}
 
 ImportPlan plan_import(const RowSet& set, bool extends_accounts,
                        const RequestSender& send_request) {

@@ -33,5 +33,6 @@ struct ImportPlan {
 // outside `set`. Throws InvalidImport for the rows that conflict with the city.
 [[nodiscard]] ImportPlan plan_import(const RowSet& set, bool extends_accounts,
                                      const RequestSender& send_request);
+[[nodiscard]] bool is_row_created(const std::string& row_key, const RequestSender& send_request);
 
 }  // namespace nimbara::data_import

@@ -120,24 +120,16 @@ class PlanExecutor {
         object_count += set_.rows[index].object_count;
         byte_count += set_.rows[index].objects.size();
       }
-      if (!propose_record(std::move(record))) {
-        if (was_proposal_repeated_) repeated_row_indexes_ = std::move(indexes);
+      // After a leader change, the rejection may be that of a repetition of the accepted record.
+      const std::string record_key =
+          make_row_key(creation.rows(0).row_key(), fmt::format("import {}", options_.import_id));
+      creation.mutable_rows(0)->add_item_row_keys(record_key);
+      if (!propose_record(std::move(record)) && !is_row_created(record_key, send_request_))
         return false;
-      }
       std::ranges::copy(indexes, std::back_inserter(created_row_indexes_));
       if (options_.handle_progress) options_.handle_progress("Creating", count, rows.size());
     }
     return true;
-  }
-
-  // A rejected repetition of a record follows its accepted original, if all of its rows exist.
-  void count_repeated_rows(const ImportPlan& next_plan) {
-    const std::vector<std::size_t> indexes = std::exchange(repeated_row_indexes_, {});
-    if (std::ranges::none_of(indexes, [&](std::size_t index) {
-          return std::ranges::binary_search(next_plan.new_row_indexes, index);
-        })) {
-      std::ranges::copy(indexes, std::back_inserter(created_row_indexes_));
-    }
   }
 
   [[nodiscard]] const std::vector<std::size_t>& get_created_row_indexes() const {
@@ -153,7 +145,6 @@ class PlanExecutor {
     proto::ToReplica request;
     *request.mutable_proposal()->mutable_record() = std::move(record);
     const proto::FromReplica reply = send_request_(std::move(request));
-    was_proposal_repeated_ = options_.was_request_repeated();
     if (!reply.has_proposal_reply())
       throw std::runtime_error("the log has answered a proposal with another reply");
     const proto::Verdict verdict = reply.proposal_reply().verdict();
@@ -184,9 +175,7 @@ class PlanExecutor {
   const RequestSender& send_request_;
   std::uint64_t definition_version_ = definition_.version();
   std::string rejection_detail_;
-  bool was_proposal_repeated_ = false;
   std::vector<std::size_t> created_row_indexes_;
-  std::vector<std::size_t> repeated_row_indexes_;
 };
 
 }  // namespace
@@ -229,7 +218,6 @@ ImportTotals import_rows(const RowSet& set, const proto::WorldDefinition& defini
           "they are",
           error.what(), format_totals(count_totals(set, executor.get_created_row_indexes()))));
     }
-    executor.count_repeated_rows(plan);
     attempt_count = count_remaining_steps() < step_count ? 0 : attempt_count + 1;
   }
   executor.throw_rejection();

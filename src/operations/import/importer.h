@@ -10,8 +10,7 @@ struct ImportOptions {
   bool extends_accounts = false;  // See plan_import.
   // Gets the name of a phase, its finished rows, and all of its rows.
   std::function<void(std::string_view, std::size_t, std::size_t)> handle_progress;
-  // Returns whether the RequestSender has sent its latest request more than once.
-  std::function<bool()> was_request_repeated = [] { return false; };
+  std::uint64_t import_id = 0;  // It differs from those of concurrent imports.
 };
 
 struct ImportTotals {

@@ -14,7 +14,6 @@ struct Query {
   std::promise<proto::FromReplica> answer;
   std::promise<void> acknowledgement;  // By the node, of a forwarded DrainNode.
   bool is_sent = false;
-  int send_count = 0;
 };
 
 // Has at most one request in flight, so that a paused leader accumulates none.
@@ -54,7 +53,6 @@ class StatusProcess final : public Process {
   Instant poll() override {
     if (query_ && !is_awaiting_answer_ && link_.has_leader()) {
       link_.send(query_->request);
-      ++query_->send_count;
       query_->is_sent = is_awaiting_answer_ = true;
     }
     return link_.poll();
@@ -108,8 +106,6 @@ std::optional<proto::FromReplica> StatusClient::send_request(proto::ToReplica re
   if (answer.wait_for(timeout) != std::future_status::ready) return std::nullopt;
   return answer.get();
 }
-
-bool StatusClient::was_request_repeated() const { return state_->last_query->send_count > 1; }
 
 std::optional<proto::Status> StatusClient::fetch_status(const proto::StatusRequest& request,
                                                         Duration timeout) {

@@ -37,8 +37,6 @@ class StatusClient {
   // For any request that has exactly one reply.
   [[nodiscard]] std::optional<proto::FromReplica> send_request(proto::ToReplica request,
                                                                Duration timeout);
-  // Call it after an answer. Returns whether a leader change has repeated that request.
-  [[nodiscard]] bool was_request_repeated() const;
 
  private:
   struct State;

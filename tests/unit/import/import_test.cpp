@@ -1,5 +1,6 @@
 // Imports into a state machine without a network. The simulator's tests add the faults.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "authority/apply/authority.h"
 #include "authority/state/row_request.h"
@@ -275,14 +276,57 @@ TEST_F(ImportTest, DividesALargeCycleOnlyWithoutOnCreate) {
 }
 
 TEST_F(ImportTest, CountsOnlyItsOwnRows) {
-  // Each record is applied before its proposal: by another import, or as the original of a
-  // repetition.
-  before_proposal_ = [&](const proto::Record& record) { apply_record(record); };
-  EXPECT_EQ(import_files(make_mixed_files()).skipped_row_count, 5);
+  // Another import creates the rows first.
+  bool has_other_import_started = false;
+  before_proposal_ = [&](const proto::Record& record) {
+    if (!record.has_create_rows() || std::exchange(has_other_import_started, true)) return;
+    EXPECT_EQ(import_files(make_mixed_files(), {.import_id = 2}).character_count, 3);
+  };
+  EXPECT_EQ(import_files(make_mixed_files(), {.import_id = 1}).skipped_row_count, 5);
 
+  // Each proposal is the repetition of an accepted record.
+  before_proposal_ = [&](const proto::Record& record) { apply_record(record); };
   const Files files = make_numbered_rows("type,account\n", "character,user{0}\n", 600);
-  EXPECT_EQ(import_files(files, {.was_request_repeated = [] { return true; }}).character_count,
-            600);
+  EXPECT_EQ(import_files(files).character_count, 600);
+}
+
+TEST_F(ImportTest, ExtendsNoAccountOfAService) {
+  proto::Record record;
+  record.mutable_claim_key()->set_key(make_account_key("shop"));
+  proto::ControllerState state;
+  state.mutable_access()->set_is_service(true);
+  record.mutable_claim_key()->set_controller_state(state.SerializeAsString());
+  ASSERT_EQ(authority_->apply(get_successor(authority_->get_metadata().index), record).verdict,
+            proto::VERDICT_ACCEPTED);
+
+  EXPECT_THAT(
+      [&] {
+        import_files({{"a.csv", "type,account\ncharacter,shop\n"}}, {.extends_accounts = true});
+      },
+      testing::ThrowsMessage<InvalidImport>(HasSubstr("\"shop\" belongs to a service")));
+}
+
+// Expected to fail: release 0.5.0 has saved only one hash of a holder's id and of all its items.
+TEST_F(ImportTest, KnownDefectItemRowOfRelease050IsRepeatedInAnotherHolder) {
+  const std::string header = "type,id,account,holder\n";
+  const std::string old_text = header + "character,1,ada,\ncoffee,5,,1\n";
+  before_proposal_ = [&](proto::Record record) {
+    if (!record.has_create_rows()) return;
+    RowReader reader(*authority_->get_metadata().definition, /*runs_on_create=*/false);
+    std::istringstream stream(old_text);
+    reader.read_file("a.csv", stream);
+    proto::CreateRows::Row& row = *record.mutable_create_rows()->mutable_rows(0);
+    row.clear_item_row_keys();
+    row.add_item_row_keys(std::move(reader).take_rows().rows[0].all_items_key);
+    apply_record(record);
+  };
+  import_files({{"a.csv", old_text}});
+  before_proposal_ = nullptr;
+  ASSERT_EQ(recorded_quantity_, 1);
+
+  std::ignore = get_error({{"b.csv", header + "character,2,bob,\ncoffee,5,,2\n"}});
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recorded_quantity_, 1), "recorded_quantity_");
 }
 
 TEST_F(ImportTest, LateConflictStatesTheCreatedRows) {
