@@ -20,7 +20,10 @@ void extend_lineage(LogIndex index, const proto::Record& record, Rules rules,
     proto::LogLineage::Recovery& recovery = *recoveries.Add();
     *recovery.mutable_previous_record() = lineage.last_record();
     *recovery.mutable_first_record() = position;
-    if (rules.saves_recovery_terms) recovery.set_term(term);
+    if (rules.saves_recovery_terms) {
+      recovery.set_term(term);
+      recovery.set_previous_term(previous_term);
+    }
   }
   lineage.set_leader_term(term);
   *lineage.mutable_last_record() = position;
@@ -34,8 +37,10 @@ void restart_terms(proto::ShardState& state) {
   // Until the new log's first record, other shards observe this term.
   if (state.lineage().leader_term() == 0) return;
   state.mutable_lineage()->set_leader_term(1);
-  for (proto::LogLineage::Recovery& recovery : *state.mutable_lineage()->mutable_recoveries())
+  for (proto::LogLineage::Recovery& recovery : *state.mutable_lineage()->mutable_recoveries()) {
     recovery.clear_term();
+    recovery.clear_previous_term();
+  }
 }
 
 }  // namespace nimbara

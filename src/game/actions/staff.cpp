@@ -14,6 +14,7 @@
 #include "protocol/codec/accounts.h"
 #include "protocol/codec/conversions.h"
 #include "protocol/codec/event_window.h"
+#include "protocol/codec/observations.h"
 #include "protocol/codec/user_rows.h"
 
 namespace nimbara::game {
@@ -141,8 +142,19 @@ void set_frozen(Transaction& transaction, bool is_frozen) {
   transaction.set_state(id, state);
 }
 
+void require_surviving_transfer(const Transaction& transaction, const Command::Restore& restore) {
+  if (!restore.has_transfer_position()) return;
+  const Command::Restore::LogPosition& position = restore.transfer_position();
+  const ObservationTracker* observations = transaction.get_observations();
+  require(!position.is_lost() && (observations == nullptr ||
+                                  !observations->may_be_lost(make_observation(
+                                      position.shard(), position.term(), position.index()))),
+          proto::RESULT_TERMS_CHANGED);
+}
+
 void send_goods(Transaction& transaction, Staff staff) {
   const Command::Restore& restore = staff.command().restore();
+  require_surviving_transfer(transaction, restore);
   if (restore.item() == 0) collect_returned_cash(transaction, restore.contents());
   require_cash(transaction, transaction.get_actor_id(), restore.amount());
   std::vector<ObjectId> items;

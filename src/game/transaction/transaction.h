@@ -12,8 +12,9 @@
 #include "game/transaction/growth_guard.h"
 
 namespace nimbara {
+class ObservationTracker;
 class WorldFieldMap;
-}
+}  // namespace nimbara
 
 namespace nimbara::game {
 
@@ -59,6 +60,10 @@ class Transaction {
   // Without them, every world field has its default.
   void set_world_fields(const WorldFieldMap& fields) { world_fields_ = &fields; }
   [[nodiscard]] const WorldFieldMap* get_world_fields() const { return world_fields_; }
+
+  // Without them, no forced recovery is known.
+  void set_observations(const ObservationTracker& observations) { observations_ = &observations; }
+  [[nodiscard]] const ObservationTracker* get_observations() const { return observations_; }
 
   // Sets the MembershipVersion.barrier_indexes of its changes of channel memberships.
   void set_barrier_indexes(std::span<const std::uint64_t> indexes) { barrier_indexes_ = indexes; }
@@ -202,6 +207,7 @@ class Transaction {
   const proto::WorldDefinition& definition_;
   const Content& content_;
   const ObstacleMap* obstacles_ = nullptr;
+  const ObservationTracker* observations_ = nullptr;
   const WorldFieldMap* world_fields_ = nullptr;
   std::span<const std::uint64_t> barrier_indexes_;
   std::int64_t world_time_us_;

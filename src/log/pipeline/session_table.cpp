@@ -107,6 +107,8 @@ std::optional<proto::FromReplica> SessionTable::describe_observations() const {
     if (sequences.fence_term() != 0)
       *observations.add_fences() = make_observation(to_number(shard), sequences.fence_term(), 0);
   }
+  if (const auto& recoveries = authority_.get_metadata().lineage.recoveries(); !recoveries.empty())
+    *observations.mutable_last_recovery() = *recoveries.rbegin();
   return observations.ByteSizeLong() == 0 ? std::nullopt : std::optional(message);
 }
 

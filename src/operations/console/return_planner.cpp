@@ -175,6 +175,8 @@ ReturnPlan plan_transfer_return(const ReturnInputs& inputs, const ReturnRequest&
   const Entry transfer = read_returnable_transfer(database, *request.transfer, request.recipient);
   restore.set_transfer_id(history::get_entry_id(transfer));
   restore.set_transfer_sequence(transfer.sequence);
+  restore.mutable_transfer_position()->set_shard(to_number(transfer.shard));
+  restore.mutable_transfer_position()->set_index(to_number(transfer.log_index));
   check_pending_returns(pending, restore.transfer_id());
   const std::vector<Entry> returns = history::list_returns(database, transfer);
   const std::vector<Loss> losses = history::count_losses(transfer, returns);

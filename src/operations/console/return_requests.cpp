@@ -6,6 +6,7 @@
 #include "operations/console/user_characters.h"
 #include "operations/history/database/entry_rows.h"
 #include "operations/history/database/schema.h"
+#include "operations/history/follower/city_state.h"
 
 namespace nimbara::console {
 namespace {
@@ -67,6 +68,17 @@ ReturnPreview read_preview(const Backend& backend, const ApiRequest& request) {
   return preview_return(make_inputs(backend, request), read_request(backend, arguments));
 }
 
+// A transfer from before a restore may name a shard that the city no longer has.
+void set_transfer_term(const Backend& backend, proto::StaffCommand::Restore& restore) {
+  if (!restore.has_transfer_position()) return;
+  backend.history.read_present_state([&](const history::CityState& state) {
+    const std::uint32_t shard = restore.transfer_position().shard();
+    if (shard >= state.get_shards().size()) return restore.clear_transfer_position();
+    restore.mutable_transfer_position()->set_term(
+        state.get_shards()[shard].authority.get_metadata().lineage.leader_term());
+  });
+}
+
 }  // namespace
 
 HttpResponse show_trace(Backend& backend, const ApiRequest& request) {
@@ -83,6 +95,7 @@ void plan_requested_return(Backend& backend, const ApiRequest& request, Operatio
   const std::vector<Operation> pending = backend.operations.list_pending();
   plan_return(make_inputs(backend, request), read_request(backend, request.arguments), pending,
               operation);
+  set_transfer_term(backend, *operation.action.mutable_staff()->mutable_restore());
 }
 
 HttpResponse make_conflict_response(Backend& backend, const ApiRequest& request,

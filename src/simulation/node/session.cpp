@@ -58,8 +58,14 @@ void Session::handle_message(proto::FromReplica& message) {
   ObservationTracker& observations = *context_.outbox.get_observations();
   for (const proto::ObserveShard& fence : message.observations().fences())
     observations.add_fence(fence.shard(), fence.term());
-  for (const proto::ObserveShard& position : message.observations().positions())
-    observations.add_observation(position);
+  for (const proto::ObserveShard& position : message.observations().positions()) {
+    // The leader has saved a stale one no later than the fence.
+    if (!observations.add_observation(position)) observations.mark_saved(position);
+  }
+  if (message.observations().has_last_recovery()) {
+    observations.set_last_recovery(context_.definition.shard(),
+                                   message.observations().last_recovery());
+  }
   inbox_.receive_message(message);
 }
 

@@ -264,6 +264,7 @@ game::Transaction PartitionWriter::begin_transaction(ObjectId actor, const char*
   transaction.set_restrictions(context_.restrictions);
   transaction.set_world_fields(context_.world_fields);
   transaction.set_obstacles(obstacles_);
+  transaction.set_observations(*context_.outbox.get_observations());
   return transaction;
 }
 
