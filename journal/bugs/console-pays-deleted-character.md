@@ -14,3 +14,6 @@
   `fixed/users/order_pays_deleted_character_by_number.js`. `StaffTest.DeletedCharacterGetsNeitherMintedNorReturnedGoods`.
 - **Cost.** In a world with several characters per user, a console that is cut off from every shard refuses commands
   that name no character number.
+- **The original script** of the restart fills the log with arguments of 10,000 bytes. The manual's limit is 8 KiB, which
+  another fix now enforces, so that script ends in its setup. Its copy in `fixed/` sends the same 24 MB in arguments of
+  8,000 bytes, and differs in nothing else.

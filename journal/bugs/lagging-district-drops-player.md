@@ -18,5 +18,4 @@
   now inherits the version, no district lowers it, and an edit of a level puts it into the state of new characters.
   `TerrainVersionTest` has the first two, and `ChangePlannerTest.NewCharactersAwaitOnlyTheLatestEditOfALevel` the last.
 - **A bug of the fix.** That tester also found that a player waited for good if shard 0 had lost the edit.
-  `restore --from-replicas` now clears such a version, as `fixed/world_edits/lost_level_edit_stops_player.js` shows. After
-  a forced recovery without a restore, the next `apply` or a teleport to the first district ends the wait.
+  `restore --from-replicas` ends that wait; see [the lost edit](repair-awaits-lost-edit.md).

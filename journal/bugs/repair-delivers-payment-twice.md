@@ -9,5 +9,10 @@ received a payment and travelled on, its shard lost both records, and `restore -
 
 **Test.** `tests/system/reproductions/fixed/backup/repair_delivers_payment_twice.js`.
 
-**Cost.** If the target left before it got the message, and the message was not passed on, its goods are lost, as they
-were with 0.5.0. They are delivered if the source had imported that departure before it sent the message.
+**The opposite loss.** If the target left before the message arrived, and the message was not passed on, its goods were
+lost, as with 0.5.0. The logs did not order the two. An import of groups now has the sequences of the messages that its
+source had imported by then, so a later message is delivered again
+(`ForcedRecoveryTest.RepairDeliversAPaymentThatFollowedItsTargetsDeparture`).
+
+**Cost.** One number for each shard in each import of groups. A message that lost records had imported before they sent
+its target, and then refused, is still only printed if its return was not sent; its items go to a recovery account.

@@ -6,4 +6,10 @@
 - **Fix.** A staff command whose message has arrived keeps its result and its key. If it was pending, its result is
   `UNKNOWN`.
 - **Test.** `fixed/backup/repair_frees_key_of_kept_order.js`.
-- **Cost.** An `invoke` is still rolled back, because its script's messages and loans don't name its action.
+- **The rest of its kind.** An `invoke` was still rolled back, as was a `mint` for a local player who then left the
+  shard with the money. Naming the action in each message would miss the second case, and any payment that another
+  player passes on. So if anything has left a shard in lost records, each lost `invoke` keeps its key, with the result
+  `UNKNOWN`. So does a `mint` or a return whose character has left. The restore prints their ids.
+  `fixed/backup/repair_frees_key_of_kept_invoke.js` shows both.
+- **Cost.** Such an order may be unpaid, and the operator must check it. A key that applies at most once and a lost order
+  that repeats itself can't both hold, because no surviving record tells which objects a lost script has changed.

@@ -15,18 +15,18 @@ namespace {
 
 using States = std::vector<proto::ShardState>;
 
-std::vector<std::string> list_all_gaps(std::span<const AuthoritySnapshot> shards) {
-  std::vector<std::string> gaps;
-  for (std::uint32_t subject = 0; subject < shards.size(); ++subject) {
-    for (std::uint32_t dependent = 0; dependent < shards.size(); ++dependent) {
-      if (dependent == subject) continue;
-      std::ranges::move(
-          list_cut_gaps(shards[subject].metadata, ShardId{dependent},
-                        describe_dependencies(shards[dependent].metadata, ShardId{subject})),
-          std::back_inserter(gaps));
-    }
+// Above the number of edits that lost records can have had.
+constexpr std::uint64_t skipped_definition_version_count = 10'000;
+
+void append_gaps(std::span<const AuthoritySnapshot> shards, std::uint32_t subject,
+                 std::vector<std::string>& gaps) {
+  for (std::uint32_t dependent = 0; dependent < shards.size(); ++dependent) {
+    if (dependent == subject) continue;
+    std::ranges::move(
+        list_cut_gaps(shards[subject].metadata, ShardId{dependent},
+                      describe_dependencies(shards[dependent].metadata, ShardId{subject})),
+        std::back_inserter(gaps));
   }
-  return gaps;
 }
 
 // Visits a lent root twice: in its shard, and in its loan.
@@ -131,11 +131,24 @@ void copy_newest_definition(States& states) {
   }
 }
 
+// Shard 0 may have lost an edit that no shard has copied. The objects and messages that have left
+// shard 0 since would await that version of the scripts or of a level.
+void skip_definition_versions(States& states) {
+  for (proto::ShardState& state : states) {
+    state.mutable_definition()->set_version(state.definition().version() +
+                                            skipped_definition_version_count);
+  }
+}
+
 }  // namespace
 
 RepairedCut repair_cut(std::span<const AuthoritySnapshot> shards,
                        const std::function<std::vector<TransferLog>()>& read_logs) {
-  RepairedCut cut{.gaps = list_all_gaps(shards)};
+  RepairedCut cut;
+  append_gaps(shards, /*subject=*/0, cut.gaps);
+  const bool may_lack_edits = !cut.gaps.empty();
+  for (std::uint32_t shard = 1; shard < shards.size(); ++shard)
+    append_gaps(shards, shard, cut.gaps);
   cut.states.resize(shards.size());
   std::ranges::transform(shards, cut.states.begin(), &AuthoritySnapshot::to_proto);
   TransferRepair transfers(
@@ -145,7 +158,7 @@ RepairedCut repair_cut(std::span<const AuthoritySnapshot> shards,
   // A forced recovery of release 0.4.0 may have left duplicates without a gap.
   std::ranges::move(remove_duplicates(cut.states, arrivals), std::back_inserter(cut.losses));
   transfers.debit_senders(cut.states, cut.losses);
-  cut.kept_payloads = transfers.list_kept_payloads();
+  cut.kept_effects = transfers.list_kept_effects();
   if (cut.gaps.empty() && cut.losses.empty()) {
     std::ranges::transform(shards, cut.states.begin(), &AuthoritySnapshot::to_packed_proto);
   } else {
@@ -154,6 +167,7 @@ RepairedCut repair_cut(std::span<const AuthoritySnapshot> shards,
     rebuild_key_directory(cut);
     rebuild_recovery_accounts(cut.states);
     copy_newest_definition(cut.states);
+    if (may_lack_edits) skip_definition_versions(cut.states);
     for (proto::ShardState& state : cut.states) {
       state.clear_sealed_groups();
       state.clear_forwarded_messages();

@@ -4,6 +4,7 @@
 #include <functional>
 #include <span>
 
+#include "authority/repair/kept_effects.h"
 #include "authority/repair/transfer_log.h"
 #include "authority/state/authority_state.h"
 
@@ -13,8 +14,7 @@ struct RepairedCut {
   std::vector<proto::ShardState> states;  // By shard. None is fenced.
   std::vector<std::string> gaps;          // The result of list_cut_gaps.
   std::vector<std::string> losses;        // The changes that may lose or duplicate goods.
-  // The payloads of the messages that have arrived, although their sendings are lost.
-  std::vector<std::string> kept_payloads;
+  KeptEffects kept_effects;
 };
 
 // Afterwards each id and each key exists at most once, every lent group has its loan, and every

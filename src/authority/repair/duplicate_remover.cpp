@@ -8,6 +8,7 @@
 
 #include "authority/apply/message_router.h"
 #include "authority/repair/loan_merge.h"
+#include "core/limits.h"
 #include "core/planted_bugs.h"
 
 namespace nimbara {
@@ -20,7 +21,7 @@ struct Container {
   std::optional<proto::Message> message;  // Without its items.
   bool is_discarded = false;              // Only a message.
   bool is_arrival = false;                // A message that only a log has.
-  bool is_merged = false;                 // A discarded loan whose lender has its outcome.
+  bool is_merged = false;                 // Discarded, but nothing is dropped with it.
   std::map<std::uint64_t, std::vector<const proto::Object*>> contents;  // By holder.
 };
 
@@ -41,6 +42,7 @@ class DuplicateRemover {
   explicit DuplicateRemover(std::vector<proto::ShardState>& states) : states_(states) {}
 
   std::vector<std::string> remove_duplicates(const Arrivals& arrivals) && {
+    deleted_copies_ = arrivals.deleted_copies;
     collect_containers();
     for (const proto::SealedGroup& group : arrivals.groups) add_arriving_group(group);
     for (const proto::ForwardedMessage& forwarded : arrivals.messages) {
@@ -53,6 +55,7 @@ class DuplicateRemover {
     for (const auto& [id, lending] : arrivals.lost_lendings)
       merge_loan(lending, arrivals.deleted_ids);
     select_items();
+    for (const auto& [shard, items] : arrivals.retained_items) add_retained_items(shard, items);
     for (const Container& container : containers_) write_container(container);
     return std::move(losses_);
   }
@@ -125,11 +128,15 @@ class DuplicateRemover {
     session.set_is_closed(true);
   }
 
+  [[nodiscard]] bool is_deleted(const Container& container, const proto::Object& object) const {
+    return deleted_copies_.contains({container.shard, object.id()});
+  }
+
   // A fenced shard has granted nothing since its loss, so the highest epoch is the latest.
   void select_roots() {
     for (Container& container : containers_) {
       for (proto::Object& object : container.objects) {
-        if (container.message || object.holder() != 0) continue;
+        if (container.message || object.holder() != 0 || is_deleted(container, object)) continue;
         RootCopy& kept = roots_[object.id()];
         if (kept.object == nullptr || object.epoch() > kept.object->epoch())
           kept = {&object, &container};
@@ -246,13 +253,38 @@ class DuplicateRemover {
   }
 
   void select_items() {
-    for (const Container& container : containers_) {
-      for (const auto& [holder, is_kept] : list_top_holders(container)) {
-        rank_contents(
-            container, holder,
-            {.is_root_kept = is_kept, .is_log_complete = !states_[container.shard].is_fenced()});
-      }
+    for (const Container& container : containers_) rank_items(container);
+  }
+
+  void rank_items(const Container& container) {
+    for (const auto& [holder, is_kept] : list_top_holders(container)) {
+      rank_contents(
+          container, holder,
+          {.is_root_kept = is_kept, .is_log_complete = !states_[container.shard].is_fenced()});
     }
+  }
+
+  // Lost records have given them to an unknown holder, or have deleted them. Copies from different
+  // times may hold each other, which the limit of the depth resolves.
+  void add_retained_items(std::uint32_t shard, std::span<const proto::Object> items) {
+    HashMap<std::uint64_t, std::uint64_t> holders;
+    for (const proto::Object& item : items) {
+      if (!items_.contains(item.id())) holders[item.id()] = item.holder();
+    }
+    ObjectList objects;
+    for (const proto::Object& item : items) {
+      if (!holders.contains(item.id())) continue;
+      std::size_t depth = 0;
+      for (std::uint64_t id = item.id(); holders.contains(id) && depth < max_holder_depth + 1;
+           ++depth)
+        id = holders.at(id);
+      if (!holders.contains(item.holder()) || depth > max_holder_depth) holders[item.id()] = 0;
+      (*objects.Add() = item).set_holder(holders.at(item.id()));
+    }
+    Container& container = add_container(shard, std::move(objects));
+    container.message.emplace();
+    container.is_discarded = container.is_merged = true;
+    rank_items(container);
   }
 
   void rank_contents(const Container& container, std::uint64_t holder,
@@ -260,8 +292,11 @@ class DuplicateRemover {
     for (const proto::Object* item : get_contents(container, holder)) {
       ItemRank rank = holder_rank;
       rank.tick = std::max(rank.tick, item->tick());
-      ItemCopy& kept = items_[item->id()];
-      if (kept.object == nullptr || rank > kept.rank) kept = {item, rank};
+      if (is_deleted(container, *item)) {
+        rank.is_root_kept = false;
+      } else if (ItemCopy& kept = items_[item->id()]; kept.object == nullptr || rank > kept.rank) {
+        kept = {item, rank};
+      }
       rank_contents(container, item->id(), rank);
     }
   }
@@ -276,7 +311,7 @@ class DuplicateRemover {
       return holders;
     }
     for (const proto::Object* root : get_contents(container, 0))
-      holders[root->id()] = roots_.at(root->id()).object == root;
+      holders[root->id()] = !is_deleted(container, *root) && roots_.at(root->id()).object == root;
     return holders;
   }
 
@@ -306,11 +341,14 @@ class DuplicateRemover {
   }
 
   void write_root(const Container& container, const proto::Object& root) {
+    if (is_deleted(container, root)) return report_deletion(container, root);
     const proto::Object* kept = roots_.at(root.id()).object;
     if (kept != &root) return report_duplicate(container, root, *kept);
     proto::Object& output = *states_[container.shard].add_objects() = root;
     auto& links = *output.mutable_data()->mutable_links();
-    const auto has_left = [&](std::uint64_t id) { return roots_.at(id).container != &container; };
+    const auto has_left = [&](std::uint64_t id) {
+      return !roots_.contains(id) || roots_.at(id).container != &container;
+    };
     links.erase(std::ranges::remove_if(links, has_left).begin(), links.end());
   }
 
@@ -318,6 +356,11 @@ class DuplicateRemover {
   void write_contents(const Container& container, std::uint64_t holder, ObjectList* output) {
     const bool is_holder_kept = output != nullptr;
     for (const proto::Object* item : get_contents(container, holder)) {
+      if (is_deleted(container, *item)) {
+        report_deletion(container, *item);
+        write_contents(container, item->id(), nullptr);
+        continue;
+      }
       const proto::Object* kept = items_.at(item->id()).object;
       if (kept != item && !is_bug_planted("repair_keeps_duplicate_items")) {
         report_duplicate(container, *item, *kept);
@@ -352,7 +395,14 @@ class DuplicateRemover {
                                   describe_goods(kept)));
   }
 
+  void report_deletion(const Container& container, const proto::Object& dropped) {
+    losses_.push_back(
+        fmt::format("shard {} drops its copy of object {} ({}), which another shard has deleted",
+                    container.shard, dropped.id(), describe_goods(dropped)));
+  }
+
   std::vector<proto::ShardState>& states_;
+  decltype(Arrivals::deleted_copies) deleted_copies_;
   std::deque<Container> containers_;
   std::map<std::uint64_t, RootCopy> roots_;  // The copies that stay, as in items_.
   HashMap<std::uint64_t, ItemCopy> items_;

@@ -14,9 +14,9 @@ void TransferLog::add_record(const ShardMetadata& metadata, const proto::Record&
     sent[key.destination].message_indexes.try_emplace(key.sequence, metadata.index);
   }
   for (const proto::Transaction& transaction : record.session_record().batch().transactions()) {
-    if (transaction.loans().empty()) continue;
+    HashSet<std::uint64_t>& ids = transaction.loans().empty() ? deleted_own_ids : deleted_ids;
     for (const proto::Operation& operation : transaction.operations()) {
-      if (operation.has_delete_object()) deleted_ids.insert(operation.delete_object().object());
+      if (operation.has_delete_object()) ids.insert(operation.delete_object().object());
     }
   }
   const proto::Import& import = record.import_entries();
@@ -24,6 +24,9 @@ void TransferLog::add_record(const ShardMetadata& metadata, const proto::Record&
   for (const proto::SealedGroup& group : import.groups()) {
     received[source].groups.try_emplace(group.sequence(), group);
     received[source].group_indexes.try_emplace(group.sequence(), metadata.index);
+    received[source].imported_sequences.try_emplace(group.sequence(),
+                                                    import.imported_message_sequences().begin(),
+                                                    import.imported_message_sequences().end());
   }
   for (const proto::ForwardedMessage& forwarded : import.messages())
     received[source].messages.try_emplace(forwarded.sequence(), forwarded);

@@ -17,6 +17,8 @@ struct TransferLog {
     // The log indexes of the records that have imported `groups` or sent `messages`.
     std::map<std::uint64_t, LogIndex> group_indexes;
     std::map<std::uint64_t, LogIndex> message_indexes;
+    // Import.imported_message_sequences of the records that have imported `groups`.
+    std::map<std::uint64_t, std::vector<std::uint64_t>> imported_sequences;
   };
 
   // For an accepted record, with the state after it.
@@ -24,9 +26,10 @@ struct TransferLog {
                   const ApplyResult& result);
   void add_outbox(const TransferState& transfers);
 
-  std::map<ShardId, Route> sent;       // By destination.
-  std::map<ShardId, Route> received;   // By source. An import may have skipped some of them.
-  HashSet<std::uint64_t> deleted_ids;  // By transactions with a loan.
+  std::map<ShardId, Route> sent;           // By destination.
+  std::map<ShardId, Route> received;       // By source. An import may have skipped some of them.
+  HashSet<std::uint64_t> deleted_ids;      // By transactions with a loan.
+  HashSet<std::uint64_t> deleted_own_ids;  // By the other transactions.
 };
 
 }  // namespace nimbara

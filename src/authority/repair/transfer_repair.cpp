@@ -110,8 +110,12 @@ void TransferRepair::collect_lost_sendings(ShardId source, ShardId destination) 
         (sequence <= sequences.last_sealed_group() && !has_other_entry(sent.groups, group)))
       continue;
     for (const proto::Object& object : group.objects()) {
-      if (object.holder() == 0)
-        lost.root_epochs[object.id()] = std::max(lost.root_epochs[object.id()], object.epoch());
+      if (object.holder() != 0) {
+        ++lost.item_counts[object.id()];
+      } else if (object.epoch() >= lost.root_epochs[object.id()]) {
+        lost.root_epochs[object.id()] = object.epoch();
+        lost.imported_sequences[object.id()] = received.imported_sequences.at(sequence);
+      }
     }
   }
   for (const auto& [sequence, forwarded] : received.messages) {
@@ -119,6 +123,7 @@ void TransferRepair::collect_lost_sendings(ShardId source, ShardId destination) 
         sequence <= get_transfers(destination).get_last_imported_sequence(source) &&
         (sequence > sequences.last_forwarded() || has_other_entry(sent.messages, forwarded))) {
       lost.messages[forwarded.message().id()] = &forwarded.message();
+      for (const proto::Object& item : forwarded.message().items()) ++lost.item_counts[item.id()];
     }
   }
 }
@@ -153,13 +158,16 @@ bool TransferRepair::has_moved_on(const proto::SealedGroup& group) const {
   });
 }
 
-// Returns whether the target of `forwarded` has left its destination in lost records, unless the
-// source had imported that departure before it sent the message.
+// Returns whether the target of `forwarded` has left its destination in lost records, unless that
+// departure precedes the import of the message, or its sending.
 bool TransferRepair::may_have_consumed(ShardId source, const proto::ForwardedMessage& forwarded) {
   const ShardId destination{forwarded.destination_shard()};
-  const auto& root_epochs = lost_sendings_[to_number(destination)].root_epochs;
-  const auto departure = root_epochs.find(forwarded.message().target());
-  if (departure == root_epochs.end()) return false;
+  const LostSendings& lost = lost_sendings_[to_number(destination)];
+  const auto departure = lost.root_epochs.find(forwarded.message().target());
+  if (departure == lost.root_epochs.end()) return false;
+  const std::vector<std::uint64_t>& sequences = lost.imported_sequences.at(departure->first);
+  if (to_number(source) < sequences.size() && forwarded.sequence() > sequences[to_number(source)])
+    return false;
   const auto is_departure = [&](const proto::Object& object) {
     return object.id() == departure->first && object.epoch() == departure->second;
   };
@@ -186,13 +194,50 @@ void TransferRepair::collect_lost_lendings(Arrivals& arrivals) const {
   }
 }
 
+void TransferRepair::collect_deleted_copies(Arrivals& arrivals) const {
+  for (std::uint32_t shard = 0; shard < shards_.size(); ++shard) {
+    for (std::uint32_t other_shard = 0; other_shard < shards_.size(); ++other_shard) {
+      if (other_shard == shard) continue;
+      const TransferLog& log = logs_[other_shard];
+      const auto check_object = [&](std::uint64_t id) {
+        if (log.deleted_own_ids.contains(id) || log.deleted_ids.contains(id))
+          arrivals.deleted_copies.emplace(shard, id);
+      };
+      for (const auto& [id, epoch] : lost_sendings_[shard].root_epochs) check_object(id);
+      for (const auto& [id, count] : lost_sendings_[shard].item_counts) check_object(id);
+    }
+  }
+}
+
+std::vector<proto::Object> TransferRepair::list_retained_items(ShardId shard,
+                                                               const SkippedItems& items) const {
+  const HashMap<std::uint64_t, int>& sent_counts = lost_sendings_[to_number(shard)].item_counts;
+  std::map<std::uint64_t, proto::Object> retained_items;
+  for (const auto& [id, copies] : items) {
+    const auto sent_count = sent_counts.find(id);
+    if (sent_count == sent_counts.end() || std::cmp_less(sent_count->second, copies.size()))
+      retained_items[id] = **std::ranges::max_element(copies, {}, &proto::Object::tick);
+  }
+  std::vector<proto::Object> objects;
+  for (auto& [id, item] : retained_items) objects.push_back(std::move(item));
+  return objects;
+}
+
 Arrivals TransferRepair::collect_lost_imports(std::vector<std::string>& repairs) {
   Arrivals arrivals;
+  std::map<ShardId, SkippedItems> skipped_items;
   collect_lost_lendings(arrivals);
+  collect_deleted_copies(arrivals);
   for (ShardId source{}; to_number(source) < shards_.size(); source = get_successor(source)) {
     for (const auto& [destination, sent] : logs_[to_number(source)].sent) {
       for (const auto& [sequence, group] : sent.groups) {
-        if (!is_import_lost(source, group) || has_moved_on(group)) continue;
+        if (!is_import_lost(source, group)) continue;
+        if (has_moved_on(group)) {
+          for (const proto::Object& object : group.objects()) {
+            if (object.holder() != 0) skipped_items[destination][object.id()].push_back(&object);
+          }
+          continue;
+        }
         arrivals.groups.push_back(group);
         repairs.push_back(fmt::format("shard {} gets the group of object {} as it left shard {}",
                                       to_number(destination), group.objects(0).id(),
@@ -203,19 +248,26 @@ Arrivals TransferRepair::collect_lost_imports(std::vector<std::string>& repairs)
         const std::uint64_t id = forwarded.message().id();
         const auto& passed_messages = lost_sendings_[to_number(destination)].messages;
         const auto passed = passed_messages.find(id);
+        const auto skip_items = [&items = skipped_items[destination],
+                                 &message = forwarded.message()] {
+          for (const proto::Object& item : message.items()) items[item.id()].push_back(&item);
+        };
         // Lost records have passed it on, or have sent what it returns.
         if (lost_sendings_[to_number(source)].messages.contains(id) ||
             (passed != passed_messages.end() &&
              !lost_sendings_[to_number(destination)].needs_return(*passed->second,
                                                                   forwarded.message()))) {
           paid_message_ids_.insert(id);
-          if (passed != passed_messages.end()) report_lost_borrower(*passed->second, repairs);
+          if (passed == passed_messages.end()) continue;
+          report_lost_borrower(*passed->second, repairs);
+          skip_items();
           continue;
         }
         if (!forwarded.message().has_loan() && may_have_consumed(source, forwarded)) {
           repairs.push_back(
               fmt::format("the {} is lost unless its target had it before it left shard {}",
                           describe_message(forwarded.message()), to_number(destination)));
+          skip_items();
           continue;
         }
         arrivals.messages.push_back(forwarded);
@@ -224,6 +276,8 @@ Arrivals TransferRepair::collect_lost_imports(std::vector<std::string>& repairs)
       }
     }
   }
+  for (const auto& [shard, items] : skipped_items)
+    arrivals.retained_items[to_number(shard)] = list_retained_items(shard, items);
   return arrivals;
 }
 
@@ -252,14 +306,16 @@ void TransferRepair::erase_sent_messages(std::span<proto::ShardState> states,
   }
 }
 
-std::vector<std::string> TransferRepair::list_kept_payloads() const {
-  std::vector<std::string> payloads;
+KeptEffects TransferRepair::list_kept_effects() const {
+  KeptEffects effects;
   for (const LostSendings& lost : lost_sendings_) {
+    effects.has_lost_sending |= !lost.messages.empty() || !lost.root_epochs.empty();
+    for (const auto& [id, epoch] : lost.root_epochs) effects.root_ids.insert(id);
     for (const auto& [id, message] : lost.messages) {
-      if (!message->is_returned()) payloads.push_back(message->payload());
+      if (!message->is_returned()) effects.payloads.push_back(message->payload());
     }
   }
-  return payloads;
+  return effects;
 }
 
 void TransferRepair::debit_senders(std::span<proto::ShardState> states,

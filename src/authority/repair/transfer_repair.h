@@ -7,6 +7,7 @@
 #include <set>
 #include <span>
 
+#include "authority/repair/kept_effects.h"
 #include "authority/repair/transfer_log.h"
 
 namespace nimbara {
@@ -18,6 +19,11 @@ struct Arrivals {
   // By id: the loans, as they were lent, that the latest copy of their lender precedes.
   std::map<std::uint64_t, proto::Message> lost_lendings;
   HashSet<std::uint64_t> deleted_ids;  // Those of every TransferLog.
+  // Each shard with an object that its lost records have sent, and that another shard has deleted.
+  std::set<std::pair<std::uint32_t, std::uint64_t>> deleted_copies;
+  // By shard: the items that lost records have imported more often than they have sent them, in
+  // entries that don't arrive again.
+  std::map<std::uint32_t, std::vector<proto::Object>> retained_items;
 };
 
 // Call the methods in their order. Each describes its changes in `repairs`.
@@ -31,8 +37,7 @@ class TransferRepair {
   void erase_sent_messages(std::span<proto::ShardState> states, std::vector<std::string>& repairs);
   // Takes the amounts of the other lost sendings from their senders. `states` has no duplicates.
   void debit_senders(std::span<proto::ShardState> states, std::vector<std::string>& repairs) const;
-  // Returns RepairedCut::kept_payloads.
-  [[nodiscard]] std::vector<std::string> list_kept_payloads() const;
+  [[nodiscard]] KeptEffects list_kept_effects() const;
 
  private:
   struct LostSendings {
@@ -43,12 +48,21 @@ class TransferRepair {
 
     std::map<std::uint64_t, const proto::Message*> messages;  // By id.
     std::map<std::uint64_t, std::uint64_t> root_epochs;       // The highest of each root.
+    // By root: Import.imported_message_sequences of the departure with that epoch.
+    std::map<std::uint64_t, std::vector<std::uint64_t>> imported_sequences;
+    HashMap<std::uint64_t, int> item_counts;  // How often each item was sent.
   };
 
   [[nodiscard]] const TransferState& get_transfers(ShardId shard) const {
     return shards_[to_number(shard)].metadata.transfers;
   }
+  // By id: each copy of an item in the lost imports of one shard that don't arrive again.
+  using SkippedItems = std::map<std::uint64_t, std::vector<const proto::Object*>>;
+
   void collect_lost_lendings(Arrivals& arrivals) const;
+  void collect_deleted_copies(Arrivals& arrivals) const;
+  [[nodiscard]] std::vector<proto::Object> list_retained_items(ShardId shard,
+                                                               const SkippedItems& items) const;
   [[nodiscard]] bool may_have_consumed(ShardId source, const proto::ForwardedMessage& forwarded);
   void collect_lost_sendings(ShardId source, ShardId destination);
   [[nodiscard]] bool is_import_lost(ShardId source, const proto::SealedGroup& group);

@@ -5,6 +5,7 @@
 
 #include "authority/state/cut_verification.h"
 #include "core/planted_bugs.h"
+#include "protocol/codec/districts.h"
 
 namespace nimbara::shard {
 namespace {
@@ -18,6 +19,13 @@ constexpr Duration release_interval = 100ms;
 // released_group_sequence takes a scan of the outbox, and only bounds the destination's memory.
 constexpr Duration group_scan_interval = 1s;
 constexpr Duration planted_unseal_timeout = 500ms;
+
+void write_imported_sequences(const ShardMetadata& metadata, proto::Import& import) {
+  for (std::uint32_t shard = 0; shard < get_shard_count(*metadata.definition); ++shard) {
+    import.add_imported_message_sequences(
+        metadata.transfers.get_last_imported_sequence(ShardId{shard}));
+  }
+}
 
 }  // namespace
 
@@ -150,6 +158,7 @@ void OutboxSender::send_imports(ShardId shard, Destination& destination, Instant
     proto::Import& import = *message.mutable_import_entries() = take_import(destination);
     if (import.groups().empty() && import.messages().empty()) return;
     write_outbox_position(shard, now, import);
+    if (!import.groups().empty()) write_imported_sequences(authority_.get_metadata(), import);
     if (is_bug_planted("outbox_dropped_before_import"))
       propose_release(shard, make_release(import));
     trails_.export_trails(message);

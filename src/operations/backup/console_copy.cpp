@@ -1,6 +1,6 @@
 #include "operations/backup/console_copy.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
@@ -25,6 +25,14 @@ constexpr Duration read_timeout = 4s;           // In addition to the timeout of
 std::string read_service_account(Database& database) {
   history::Statement row = database.prepare("SELECT account FROM service");
   return row.step() ? row.get_bytes(0) : "";
+}
+
+// Nothing shows which objects a lost script has changed, but a command names them.
+bool may_have_kept_goods(const proto::Action& action, const KeptEffects& effects) {
+  const proto::StaffCommand& command = action.staff();
+  return !action.has_staff() || ((command.has_mint() || command.has_restore()) &&
+                                 (effects.root_ids.contains(action.target()) ||
+                                  effects.root_ids.contains(command.restore().recipient())));
 }
 
 struct CopySummary {
@@ -385,9 +393,9 @@ std::string ConsoleImporter::read_console_account() const {
 }
 
 void ConsoleImporter::detach_kept_commands(const history::CityState& state,
-                                           const std::vector<std::string>& payloads) {
+                                           const KeptEffects& effects) {
   Database database(database_file_, Database::Access::create);
-  for (proto::MessagePayload payload; const std::string& bytes : payloads) {
+  for (proto::MessagePayload payload; const std::string& bytes : effects.payloads) {
     if (!payload.ParseFromString(bytes) || payload.staff().actor() == 0) continue;
     const ObjectId actor{payload.staff().actor()};
     if (payload.staff().action_sequence() <= state.get_last_action_sequence(actor)) continue;
@@ -397,6 +405,28 @@ void ConsoleImporter::detach_kept_commands(const history::CityState& state,
             "result IS NOT 'ROLLED_BACK'")
         .run(actor, payload.staff().action_sequence());
   }
+  if (!effects.has_lost_sending) return;
+  std::vector<std::int64_t> ids;
+  for (auto rows = database.prepare("SELECT id, actor, action_sequence, action FROM operations "
+                                    "WHERE actor != 0 AND coalesce(result, 'OK') = 'OK'");
+       rows.step();) {
+    if (rows.get_integer<std::uint64_t>(2) <=
+        state.get_last_action_sequence(rows.get_integer<ObjectId>(1)))
+      continue;
+    proto::Action action;
+    if (!action.ParseFromString(rows.get_bytes(3)) || may_have_kept_goods(action, effects))
+      ids.push_back(rows.get_integer<std::int64_t>(0));
+  }
+  if (ids.empty()) return;
+  database
+      .prepare(
+          "UPDATE operations SET actor = 0, result = 'UNKNOWN' WHERE id IN "
+          "(SELECT value FROM json_each(?))")
+      .run(nlohmann::json(ids).dump());
+  spdlog::warn(
+      "the actions of the operations {} are lost, but another district may have kept their "
+      "effects; they have the result UNKNOWN, and keep their idempotency keys",
+      fmt::join(ids, ", "));
 }
 
 void ConsoleImporter::roll_back_operations(const history::CityState& state) {

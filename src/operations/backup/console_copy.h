@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "authority/repair/kept_effects.h"
 #include "operations/backup/backup_set.h"
 #include "operations/backup/watched_thread.h"
 #include "operations/console/members.h"
@@ -122,10 +123,10 @@ class ConsoleImporter {
   // Returns the account of the imported database, as BackupManifest.console_account.
   [[nodiscard]] std::string read_console_account() const;
 
-  // For the staff commands among RepairedCut::kept_payloads whose actions `state` lacks. They keep
-  // their keys, and give up their sequences, which the service character will use again.
-  void detach_kept_commands(const history::CityState& state,
-                            const std::vector<std::string>& payloads);
+  // For the operations whose actions `state` lacks, and whose effects may be among `effects`. They
+  // keep their keys, and give up their sequences, which the service character will use again. The
+  // result becomes UNKNOWN unless the effect is certain.
+  void detach_kept_commands(const history::CityState& state, const KeptEffects& effects);
   // Gives each operation whose action is not in `state` the result ROLLED_BACK, and frees its key.
   // A command that `state` has yet to execute becomes pending, since its outcome may now differ.
   void roll_back_operations(const history::CityState& state);

@@ -5,9 +5,9 @@
 
 namespace nimbara::backup {
 
-// Vacates the seats of riders whose link repair_cut has removed, ends the waits for lost levels,
-// and adds the placements of lost edits to cut.losses. `surviving_definition` is that of shard 0
-// before the repair.
+// Cancels the links and vacates the seats of which repair_cut has kept only one side, marks the
+// pending returns of lost transfers, and adds the placements of lost edits to cut.losses.
+// `surviving_definition` is that of shard 0 before the repair.
 void repair_game_state(const proto::WorldDefinition& surviving_definition, RepairedCut& cut);
 
 }  // namespace nimbara::backup

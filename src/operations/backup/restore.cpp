@@ -354,7 +354,7 @@ std::vector<console::Member> copy_console(storage::FileSystem& file_system,
                                           const storage::Path& source_root,
                                           const storage::Path& root,
                                           const history::CityState& state,
-                                          const std::vector<std::string>& kept_payloads) {
+                                          const KeptEffects& kept_effects) {
   const storage::Path source =
       console::get_database_file(console::get_console_directory(source_root));
   if (!std::filesystem::exists(source)) {
@@ -376,7 +376,7 @@ std::vector<console::Member> copy_console(storage::FileSystem& file_system,
       .copy_to(console::get_database_file(console_directory));
   std::vector<console::Member> members = invalidate_member_tokens(console_directory);
   ConsoleImporter console(file_system, console_directory);
-  console.detach_kept_commands(state, kept_payloads);
+  console.detach_kept_commands(state, kept_effects);
   console.roll_back_operations(state);
   console.skip_operation_ids();
   return members;
@@ -412,7 +412,7 @@ RestoreResult write_repaired_data(storage::FileSystem& file_system, RepairedCut 
   }
   reconcile_users({}, state);
   result.members =
-      copy_console(file_system, options.source, directory.get_root(), state, cut.kept_payloads);
+      copy_console(file_system, options.source, directory.get_root(), state, cut.kept_effects);
   write_replicas(file_system, options, directory, deployment, {}, state, indexer, result);
   return result;
 }

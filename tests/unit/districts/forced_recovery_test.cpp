@@ -3,6 +3,7 @@
 
 #include "authority/repair/cut_repair.h"
 #include "authority/reshard/resharding.h"
+#include "authority/state/cut_verification.h"
 #include "core/recovery_term.h"
 #include "log_client/log_link.h"
 #include "log_store/dump.h"
@@ -32,6 +33,9 @@ constexpr const char* source = R"(
   nimbara.define_action('hand_over', function(actor, target)
     for _, item in ipairs(actor.items) do nimbara.transfer_item(item, actor, target) end
   end)
+  nimbara.define_action('discard', function(actor) nimbara.delete_object(actor.items[1]) end)
+  nimbara.define_action('tow', function(_, target) nimbara.teleport(target, {x = 500, y = 500}) end)
+  nimbara.define_action('scrap', function(_, target) nimbara.delete_object(target) end)
   nimbara.define_action('set_weather', function() nimbara.set_world_field('weather', 'rain') end)
   nimbara.define_action('find_account', function() nimbara.find_by_key('account:ada') end)
   nimbara.define_action('list_players', function() nimbara.list_online_players() end)
@@ -118,6 +122,7 @@ class ForcedRecoveryTest : public testing::Test, protected DistrictCity {
     }
     RepairedCut cut = repair_cut(snapshots, [&] { return logs; });
     EXPECT_THAT(cut.gaps, testing::Not(testing::IsEmpty()));
+    losses_ = cut.losses;
     restore_shards(std::move(cut.states));
     cluster.run_for(2s);
   }
@@ -158,7 +163,28 @@ class ForcedRecoveryTest : public testing::Test, protected DistrictCity {
     wait_until([&] { return find_object(item)->data->key_claims().empty(); });
   }
 
-  std::vector<std::string> losses_;  // The losses reported by repair_city.
+  proto::ObserveShard get_position(std::uint32_t shard) {
+    return get_served_position(find_authority(shard)->get_metadata());
+  }
+  // Returns whether late_east_ gives 10 to early_east_ for a transfer at `position`.
+  bool try_return(const proto::ObserveShard& position) {
+    const std::int64_t balance = find_object(early_east_)->data->balance();
+    EXPECT_EQ(run_action(late_west_, late_east_,
+                         fmt::format("staff {{ staff_name: 'sam' reason: 'theft' restore {{ "
+                                     "recipient: {} amount: 10 transfer_position {{ {} }} }} }}",
+                                     to_number(early_east_), position.ShortDebugString())),
+              proto::RESULT_OK);
+    cluster.run_for(1s);
+    return find_object(early_east_)->data->balance() != balance;
+  }
+  void expect_item_in_recovery_account(ObjectId item) {
+    ASSERT_THAT(list_shards(item), testing::SizeIs(1));
+    EXPECT_THAT(find_authority(list_shards(item)[0])->get_metadata().recovery_accounts,
+                ElementsAre(find_object(item)->holder));
+    EXPECT_THAT(losses_, testing::Contains(HasSubstr(fmt::format("item {} (", to_number(item)))));
+  }
+
+  std::vector<std::string> losses_;  // The losses that the last repair has reported.
   ObjectId early_west_ = add_object(0, [](ObjectId id) {
     proto::Object character = game::make_character(id, make_pose(500, 500), 100);
     character.mutable_data()->set_unique_key(make_account_key("ada"));
@@ -169,6 +195,8 @@ class ForcedRecoveryTest : public testing::Test, protected DistrictCity {
   ObjectId late_east_ = add_character(1, make_pose(1'500, 500));
   ObjectId item_ = add_item(early_east_);
   ObjectId west_item_ = add_item(late_west_);
+  ObjectId east_container_ =
+      add_object(1, [](ObjectId id) { return game::make_container(id, make_pose(1'500, 500)); });
 };
 
 TEST_F(ForcedRecoveryTest, ShardResumesAfterALocalLoss) {
@@ -489,6 +517,119 @@ TEST_F(ForcedRecoveryTest, RepairGivesALenderTheOutcomesOfItsLostLoans) {
   EXPECT_FALSE(find_object(early_east_)->is_lent());
   EXPECT_EQ(find_object(item_)->holder, early_east_);
   EXPECT_EQ(find_object(west_item_)->holder, early_east_);
+}
+
+TEST_F(ForcedRecoveryTest, RepairRecoversAnItemThatLostRecordsTookFromALoan) {
+  lose_records(1, [&] {
+    send_goods("seize", late_east_, late_west_);
+    wait_until([&] { return !find_object(late_west_)->is_lent(); });
+  });
+
+  repair_city_from_logs();
+
+  expect_item_in_recovery_account(west_item_);
+}
+
+TEST_F(ForcedRecoveryTest, RepairRecoversAnItemThatAVisitorHasLeftInLostRecords) {
+  lose_records(1, [&] {
+    travel_to_shard(late_west_, 1);
+    send_goods("hand_over", late_west_, late_east_);
+    travel_to_shard(late_west_, 0);
+  });
+
+  repair_city_from_logs();
+
+  expect_item_in_recovery_account(west_item_);
+}
+
+TEST_F(ForcedRecoveryTest, RepairRevivesNoItemThatHasLeftTheShardAgain) {
+  lose_records(1, [&] {
+    travel_to_shard(late_west_, 1);
+    travel_to_shard(late_west_, 0);
+    run_script(late_west_, "discard");
+  });
+
+  repair_city_from_logs();
+
+  EXPECT_FALSE(count_inventory().copy_counts.contains(to_number(west_item_)));
+}
+
+TEST_F(ForcedRecoveryTest, RepairRevivesNoObjectThatAnotherShardHasDeleted) {
+  lose_records(1, [&] {
+    travel_to_shard(early_east_, 0);
+    run_script(early_east_, "discard");
+    run_script(late_east_, "tow", fmt::format("object: {}", to_number(east_container_)));
+    wait_until([&] { return list_shards(east_container_) == std::vector{0U}; });
+    run_script(late_west_, "scrap", fmt::format("object: {}", to_number(east_container_)));
+  });
+
+  repair_city_from_logs();
+
+  EXPECT_THAT(list_shards(item_), testing::IsEmpty());
+  EXPECT_THAT(list_shards(east_container_), testing::IsEmpty());
+}
+
+TEST_F(ForcedRecoveryTest, RepairDeliversAPaymentThatFollowedItsTargetsDeparture) {
+  lose_records(1, [&] {
+    expect_payment_to_arrive(late_west_, early_east_);
+    travel_to_shard(early_east_, 3);
+    cluster.run_for(1s);
+    stop_shard(3);
+    send_goods("remit", late_west_, early_east_);
+  });
+  restart_shard(3);
+  cluster.run_for(3s);
+
+  repair_city_from_logs();
+
+  EXPECT_EQ(find_object(early_east_)->data->balance(), 120);
+  EXPECT_EQ(count_inventory().balance, 400);
+}
+
+// The edit of the state stands for a handler of an edit that shard 1 had yet to copy.
+TEST_F(ForcedRecoveryTest, PlayerAwaitsNoLostEditAfterARepair) {
+  lose_records(0, [&] { travel_to_shard(late_west_, 1); });
+  ASSERT_TRUE(is_fenced(0));
+  std::vector<AuthoritySnapshot> snapshots;
+  for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
+    proto::ShardState state = find_authority(shard)->take_snapshot().to_proto();
+    for (proto::Object& object : *state.mutable_objects()) {
+      if (shard != 1 || ObjectId{object.id()} != late_west_) continue;
+      proto::ServerState server_state = game::get_server_state(object.data());
+      server_state.mutable_script()->set_definition_version(state.definition().version() + 1);
+      object.mutable_data()->set_server_state(server_state.SerializeAsString());
+    }
+    snapshots.push_back(Authority(state).take_snapshot());
+  }
+
+  restore_shards(repair_cut(snapshots).states);
+
+  expect_payment_to_arrive(late_west_, late_east_);
+}
+
+TEST_F(ForcedRecoveryTest, ReturnAppliesOnlyIfItsTransferHasSurvived) {
+  expect_payment_to_arrive(early_east_, late_east_);
+  const proto::ObserveShard surviving_position = get_position(1);
+  proto::ObserveShard lost_position;
+  lose_records(1, [&] {
+    expect_payment_to_arrive(early_east_, late_east_);
+    lost_position = get_position(1);
+  });
+
+  EXPECT_FALSE(try_return(lost_position));
+  EXPECT_TRUE(try_return(surviving_position));
+  EXPECT_TRUE(try_return(get_position(1)));
+}
+
+TEST_F(ForcedRecoveryTest, ReturnOfALostTransferOfAnotherShardIsRefused) {
+  proto::ObserveShard lost_position;
+  lose_records(2, [&] {
+    cluster.run_for(200ms);
+    lost_position = get_position(2);
+  });
+
+  EXPECT_FALSE(try_return(lost_position));
+  EXPECT_TRUE(try_return(get_position(2)));
 }
 
 // Expected to fail: no surviving log tells whether late_east_ was paid or has minted the money.

@@ -1,0 +1,12 @@
+# A repair lost the items that lost records had taken from a visitor
+
+- **Found by** the model that wrote the repair, by reading it.
+- **Symptom.** A script took an item from a borrowed player, or a visitor gave one away and left. The shard lost those
+  records, and after `restore --from-replicas` the item was in no shard and in no printed line.
+- **Cause.** The repair skips a lost import whose loan or group has left again. That was the only copy of the item.
+- **Fix.** An item that such imports have brought more often than lost records have sent it away, and that has no other
+  copy, goes to a recovery account. Without that count, an item that was deleted after its departure would come back.
+- **Rejected.** Giving it back to the player, who may have kept its price.
+- **Tests.** `RepairRecoversAnItemThatLostRecordsTookFromALoan`, `RepairRecoversAnItemThatAVisitorHasLeftInLostRecords`
+  and `RepairRevivesNoItemThatHasLeftTheShardAgain` of `ForcedRecoveryTest`.
+- **Cost.** An item that lost records had deleted or merged is recovered too, so staff must decide who gets it.
