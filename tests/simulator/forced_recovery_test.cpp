@@ -10,6 +10,7 @@
 #include "log_store/dump.h"
 #include "log_store/replica_storage.h"
 #include "objects/state_codec.h"
+#include "operations/backup/game_state_repair.h"
 #include "tests/simulator/random_workload.h"
 #include "tests/support/city_inventory.h"
 #include "tests/support/environment_variables.h"
@@ -169,19 +170,20 @@ class RecoveryRun {
     return logs;
   }
 
-  // Returns whether a surviving transaction has deleted the borrowed object `id`.
-  bool is_deleted_in_loan(std::uint64_t id, const std::vector<AuthoritySnapshot>& snapshots) {
+  // Returns whether a surviving transaction has deleted the object `id`.
+  bool is_deleted(std::uint64_t id, const std::vector<AuthoritySnapshot>& snapshots) {
     return std::ranges::any_of(read_transfer_logs(snapshots), [&](const TransferLog& log) {
-      return log.deleted_ids.contains(id);
+      return log.deleted_ids.contains(id) || log.deleted_own_ids.contains(id);
     });
   }
 
   void check_repair(const std::vector<AuthoritySnapshot>& snapshots) {
-    const RepairedCut cut = repair_cut(snapshots, [&] { return read_transfer_logs(snapshots); });
+    RepairedCut cut = repair_cut(snapshots, [&] { return read_transfer_logs(snapshots); });
+    backup::repair_game_state(*snapshots.front().metadata.definition, cut);
     result_.repairs = cut.losses;
     const CityInventory inventory(cut.states);
     for (const auto& [id, count] : CityInventory(to_states(snapshots)).copy_counts) {
-      if (!inventory.copy_counts.contains(id) && !is_deleted_in_loan(id, snapshots))
+      if (!inventory.copy_counts.contains(id) && !is_deleted(id, snapshots))
         add_violation("the repair lost object {}", id);
     }
     check_objects(cut.states);
