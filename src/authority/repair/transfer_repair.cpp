@@ -219,6 +219,7 @@ std::vector<proto::Object> TransferRepair::list_retained_items(ShardId shard,
       retained_items[id] = **std::ranges::max_element(copies, {}, &proto::Object::tick);
   }
   std::vector<proto::Object> objects;
+  objects.reserve(retained_items.size());
   for (auto& [id, item] : retained_items) objects.push_back(std::move(item));
   return objects;
 }
