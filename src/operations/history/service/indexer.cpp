@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "log_store/checkpointer.h"
 #include "log_store/replica_storage.h"
 #include "objects/dormant_group.h"
 #include "operations/history/database/time_text.h"
@@ -213,21 +214,30 @@ bool Indexer::is_checkpoint_due(ShardId shard, std::uint64_t interval_byte_count
              std::max(interval_byte_count, progress.checkpoint_byte_count);
 }
 
-void Indexer::write_checkpoint(ShardId shard) {
+std::function<WrittenCheckpoint()> Indexer::start_checkpoint(ShardId shard) {
   const CityState::Shard& state = state_.get_shard(shard);
   write_movement(shard, state.get_index());
   commit();
-  std::string body;
-  storage::append_integer(body, state.log_id);
-  storage::append_integer(body, state.get_index());
-  body += state.serialize();
-  storage::write_file_atomically(file_system_, get_checkpoint_file(shard),
-                                 storage::encode_envelope(checkpoint_magic, body));
-  Shard& progress = shards_[shard];
-  progress.checkpoint_index = state.get_index();
-  progress.checkpoint_byte_count = body.size();
-  progress.applied_byte_count = 0;
-  progress.has_raft_entry = false;
+  shards_[shard].applied_byte_count = 0;
+  shards_[shard].has_raft_entry = false;
+  return [&file_system = file_system_, file = get_checkpoint_file(shard), shard,
+          log_id = state.log_id, index = state.get_index(),
+          snapshot = std::make_shared<AuthoritySnapshot>(state.authority.take_snapshot())] {
+    std::string prefix;
+    storage::append_integer(prefix, log_id);
+    storage::append_integer(prefix, index);
+    const std::string bytes = serialize_state(std::move(*snapshot));
+    const storage::EnvelopeFraming framing =
+        storage::frame_envelope(checkpoint_magic, prefix, bytes);
+    storage::write_file_atomically(
+        file_system, file, std::array<std::string_view, 3>{framing.header, bytes, framing.trailer});
+    return WrittenCheckpoint{shard, index, prefix.size() + bytes.size()};
+  };
+}
+
+void Indexer::finish_checkpoint(const WrittenCheckpoint& checkpoint) {
+  shards_[checkpoint.shard].checkpoint_index = checkpoint.index;
+  shards_[checkpoint.shard].checkpoint_byte_count = checkpoint.byte_count;
 }
 
 LogIndex Indexer::get_checkpoint_index(ShardId shard) { return shards_[shard].checkpoint_index; }

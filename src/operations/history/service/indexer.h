@@ -14,6 +14,12 @@ namespace nimbara::history {
 [[nodiscard]] bool is_cursor_replaced(const ShardCursor& cursor, const proto::LogLineage& known,
                                       const proto::LogLineage& lineage);
 
+struct WrittenCheckpoint {
+  ShardId shard{};
+  LogIndex index{};
+  std::uint64_t byte_count = 0;
+};
+
 // The database has a cursor for each shard, and a checkpoint file has that shard's state at an
 // index no higher. After a restart the entries between the two are applied without being written
 // again, so a crash at any point leaves neither a gap nor a repeat.
@@ -49,8 +55,12 @@ class Indexer final : public LogConsumer {
   // a snapshot lacks the entries before it, so only a leader's own term is sure to be readable
   // again.
   [[nodiscard]] bool is_checkpoint_due(ShardId shard, std::uint64_t interval_byte_count);
-  // Commits, and saves the shard's state. The log need not keep the entries up to it any longer.
-  void write_checkpoint(ShardId shard);
+  // Commits, and returns the task that saves the shard's present state. Any thread may run it, but
+  // not beside another one of that shard. Pass its result to finish_checkpoint.
+  [[nodiscard]] std::function<WrittenCheckpoint()> start_checkpoint(ShardId shard);
+  // The log need not keep the entries up to that checkpoint any longer.
+  void finish_checkpoint(const WrittenCheckpoint& checkpoint);
+  void write_checkpoint(ShardId shard) { finish_checkpoint(start_checkpoint(shard)()); }
   [[nodiscard]] LogIndex get_checkpoint_index(ShardId shard);
   // In a restore that changes the shard count: replaces the city by `shards`, which have the same
   // objects. Call switch_log for each afterwards.
@@ -65,7 +75,7 @@ class Indexer final : public LogConsumer {
     MovementRecorder movement;
     LogIndex checkpoint_index{};
     std::uint64_t checkpoint_byte_count = 0;
-    std::uint64_t applied_byte_count = 0;  // Since that checkpoint, as is the next.
+    std::uint64_t applied_byte_count = 0;  // Since the latest start_checkpoint, as is the next.
     bool has_raft_entry = false;
   };
 

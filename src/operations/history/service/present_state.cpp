@@ -4,25 +4,10 @@
 #include "operations/history/service/provisional_history.h"
 
 namespace nimbara::history {
-namespace {
-
-CityState copy_state(const CityState& original) {
-  CityState copy;
-  for (ShardId id{}; const CityState::Shard& shard : original.get_shards()) {
-    copy.get_shard(id).log_id = shard.log_id;
-    if (shard.get_index() != LogIndex{}) {
-      copy.get_shard(id).install_state(shard.get_index(), shard.serialize());
-    }
-    id = get_successor(id);
-  }
-  return copy;
-}
-
-}  // namespace
 
 PresentState::PresentState(Environment& environment, const CityFollower& ordered_follower,
                            const CityState& ordered_state)
-    : state_(copy_state(ordered_state)),
+    : state_(ordered_state),
       follower_(environment, ordered_follower.get_replica_addresses({}), state_, *this,
                 StreamStart::current_state) {
   follower_.ignore_silent_shards(ordered_follower);

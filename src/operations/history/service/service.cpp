@@ -19,7 +19,7 @@ namespace {
 constexpr Duration commit_interval = 250ms;
 constexpr Duration idle_commit_interval = 1s;  // When only the cursors have moved.
 constexpr Duration shutdown_delay = 300ms;     // Reads the last records of a city that is stopping.
-constexpr Duration purge_poll_interval = 10ms;
+constexpr Duration task_poll_interval = 10ms;
 // After it a PresentState answers the queries, whose start costs a copy of the city's state.
 constexpr Duration max_purge_pause = 1s;
 constexpr Duration max_leader_silence = 10s;
@@ -157,17 +157,19 @@ class HistoryService::Implementation final : public FollowerProcess {
     update_webhook_starts();
     std::unique_lock lock(mutex_);
     const Instant deadline = std::min({follower_.poll(), poll_present_state()});
-    if (purge_) return std::min(deadline, host_.get_time() + purge_poll_interval);
+    if (purge_) return std::min(deadline, host_.get_time() + task_poll_interval);
     indexer_.add_opening_totals();
-    // Serializing the state only reads it, but a reader may unpack a dormant object.
-    for (ShardId shard{}; to_number(shard) < follower_.get_shard_count();
-         shard = get_successor(shard)) {
-      advance_checkpoint(shard);
-    }
     lock.unlock();
+    advance_checkpoints();
+    if (purge_request_ && !checkpoint_task_.valid() && purge_request_->outdated_shards.empty()) {
+      start_purge();
+      return host_.get_time();
+    }
     is_finished_ = host_.get_time() >= shutdown_time_;
     if (is_finished_ || host_.get_time() >= get_commit_time()) commit();
-    return std::min({deadline, get_commit_time(), shutdown_time_});
+    return std::min(
+        {deadline, get_commit_time(), shutdown_time_,
+         checkpoint_task_.valid() ? host_.get_time() + task_poll_interval : Instant::max()});
   }
 
   void request_shutdown() override {
@@ -179,6 +181,11 @@ class HistoryService::Implementation final : public FollowerProcess {
  private:
   friend class HistoryService;
 
+  struct PurgeRequest {
+    std::set<ObjectId> characters;
+    std::shared_ptr<std::promise<void>> result;
+    std::set<ShardId> outdated_shards;  // No checkpoint of theirs has started since the request.
+  };
   struct Purge {
     std::future<void> task;
     std::shared_ptr<std::promise<void>> result;
@@ -232,17 +239,45 @@ class HistoryService::Implementation final : public FollowerProcess {
     return deadline;
   }
 
-  // Index 0 would remove the cursor. A cursor at 1 keeps the first entry too.
-  void advance_checkpoint(ShardId shard) {
-    const bool is_due =
-        indexer_.is_checkpoint_due(shard, options_.configuration.checkpoint_interval_byte_count);
-    if (is_due) indexer_.write_checkpoint(shard);
-    // The first reply has shown that the log is this database's.
-    if (follower_.get_replica_index(shard) == LogIndex{}) return;
-    if (registered_shards_.insert(shard).second || is_due) {
-      follower_.move_cursor(shard, log_reader_name,
-                            std::max(indexer_.get_checkpoint_index(shard), LogIndex{1}));
+  // A large shard takes seconds to serialize, so another thread does that, for one at a time.
+  void advance_checkpoints() {
+    if (checkpoint_task_.valid() && checkpoint_task_.wait_for(0s) == std::future_status::ready)
+      finish_checkpoint();
+    const std::size_t shard_count = follower_.get_shard_count();
+    for (std::size_t count = 0; count < shard_count && !checkpoint_task_.valid(); ++count) {
+      checkpoint_shard_ = static_cast<ShardId>((to_number(checkpoint_shard_) + 1) % shard_count);
+      const bool is_requested =
+          purge_request_ && purge_request_->outdated_shards.erase(checkpoint_shard_) != 0;
+      if (!is_requested &&
+          !indexer_.is_checkpoint_due(checkpoint_shard_,
+                                      options_.configuration.checkpoint_interval_byte_count))
+        continue;
+      const std::lock_guard lock(mutex_);  // A reader may unpack a dormant object.
+      checkpoint_task_ =
+          std::async(std::launch::async, indexer_.start_checkpoint(checkpoint_shard_));
     }
+    for (ShardId shard{}; to_number(shard) < shard_count; shard = get_successor(shard))
+      register_cursor(shard);
+  }
+
+  // An erasure retries after a failure, such as a full disk. Any other one stops the service.
+  void finish_checkpoint() try {
+    const WrittenCheckpoint checkpoint = checkpoint_task_.get();
+    indexer_.finish_checkpoint(checkpoint);
+    registered_shards_.erase(checkpoint.shard);
+  } catch (const std::exception&) {
+    if (!purge_request_) throw;
+    std::exchange(purge_request_, std::nullopt)->result->set_exception(std::current_exception());
+  }
+
+  // Index 0 would remove the cursor. A cursor at 1 keeps the first entry too.
+  void register_cursor(ShardId shard) {
+    // The first reply has shown that the log is this database's.
+    if (follower_.get_replica_index(shard) == LogIndex{} ||
+        !registered_shards_.insert(shard).second)
+      return;
+    follower_.move_cursor(shard, log_reader_name,
+                          std::max(indexer_.get_checkpoint_index(shard), LogIndex{1}));
   }
 
   void update_webhook_starts() {
@@ -276,25 +311,28 @@ class HistoryService::Implementation final : public FollowerProcess {
     erasure_progress_ = indexer_.get_writer().get_erasure_progress();
   }
 
+  void request_purge(const std::set<ObjectId>& characters,
+                     const std::shared_ptr<std::promise<void>>& result) {
+    purge_request_ = {characters, result};
+    for (std::uint32_t shard = 0; shard < follower_.get_shard_count(); ++shard)
+      purge_request_->outdated_shards.insert(ShardId{shard});
+    host_.request_poll();
+  }
+
   // Only the purge's thread uses the writer until finish_purge.
-  void start_purge(const std::set<ObjectId>& characters,
-                   const std::shared_ptr<std::promise<void>>& result) try {
-    if (find_provisional_indexer() != nullptr)
-      throw std::runtime_error("the history waits for a shard that does not answer");
-    for (ShardId shard{}; to_number(shard) < follower_.get_shard_count();
-         shard = get_successor(shard)) {
-      const std::lock_guard lock(mutex_);
-      indexer_.write_checkpoint(shard);
+  void start_purge() {
+    const PurgeRequest request = *std::exchange(purge_request_, std::nullopt);
+    if (find_provisional_indexer() != nullptr) {
+      return request.result->set_exception(std::make_exception_ptr(
+          std::runtime_error("the history waits for a shard that does not answer")));
     }
-    const auto purge_file = [this, characters] {
+    commit();
+    const auto purge_file = [this, characters = request.characters] {
       if (!indexer_.get_writer().purge_file(characters))
         throw std::runtime_error("a reader of history.sqlite keeps its write-ahead log in use");
     };
-    purge_ = {std::async(std::launch::async, purge_file), result, host_.get_time()};
+    purge_ = {std::async(std::launch::async, purge_file), request.result, host_.get_time()};
     follower_.set_paused(true);
-    host_.request_poll();
-  } catch (const std::exception&) {
-    result->set_exception(std::current_exception());
   }
 
   void finish_purge() {
@@ -381,10 +419,14 @@ class HistoryService::Implementation final : public FollowerProcess {
   std::optional<PresentState> present_;
   std::vector<Entry> unrecorded_outcomes_;
   ErasureProgress erasure_progress_;  // As of the last commit.
-  std::set<ShardId> registered_shards_;
+  std::future<WrittenCheckpoint> checkpoint_task_;
+  ShardId checkpoint_shard_{};  // That of the latest task, so that the shards take turns.
+  std::set<ShardId>
+      registered_shards_;  // Their logs were sent the index of their latest checkpoint.
   WebhookStarts webhook_starts_{options_.webhook_start_file};
   std::deque<WebhookSender> webhooks_;
   std::map<std::string, std::uint64_t> saved_sequences_;  // By webhook.
+  std::optional<PurgeRequest> purge_request_;
   std::optional<Purge> purge_;
   ErasureList deferred_erasures_;  // Those that have begun during purge_.
   Instant last_commit_time_;
@@ -488,7 +530,8 @@ void HistoryService::purge_files(const std::set<ObjectId>& characters) const {
   Implementation& service = *implementation_;
   const auto promise = std::make_shared<std::promise<void>>();
   std::future<void> result = promise->get_future();
-  service.loop_.post([&service, characters, promise] { service.start_purge(characters, promise); });
+  service.loop_.post(
+      [&service, characters, promise] { service.request_purge(characters, promise); });
   while (result.wait_for(commit_interval) != std::future_status::ready) check_running();
   result.get();
 }
