@@ -6,6 +6,7 @@
 #include "core/limits.h"
 #include "log/replica/leader_service.h"
 #include "protocol/codec/rules_version.h"
+#include "protocol/codec/version_refusal.h"
 
 namespace nimbara::shard {
 namespace {
@@ -105,8 +106,7 @@ std::optional<std::string> parse_request(const Peer& peer, std::string_view byte
     return "the first message, and no other, must be a PeerHello";
   }
   if (message.has_hello() && message.hello().protocol_version() != peer_protocol_version) {
-    return fmt::format("protocol_version is {}; this replica supports {}",
-                       message.hello().protocol_version(), peer_protocol_version);
+    return format_version_refusal(message.hello().protocol_version(), peer_protocol_version);
   }
   return std::nullopt;
 }

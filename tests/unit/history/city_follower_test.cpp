@@ -3,6 +3,7 @@
 
 #include "core/recovery_term.h"
 #include "operations/history/service/indexer.h"
+#include "protocol/codec/rules_version.h"
 #include "protocol/log_stream.pb.h"
 #include "storage/posix_file_system.h"
 #include "tests/support/error_matchers.h"
@@ -17,6 +18,7 @@ struct FakeReplica {
   bool is_paused = false;
   std::uint64_t first_index = 1;  // The earlier entries are trimmed.
   std::uint64_t max_index = UINT64_MAX;
+  std::uint32_t version = peer_protocol_version;
 };
 
 // The replicas "a", "b" and "c" of one shard, whose leader is "c".
@@ -116,6 +118,11 @@ class CityFollowerTest : public testing::Test, public Environment {
       auto message = parse_text<proto::FromReplica>(
           "leader_status { term: 1 replica_addresses: ['a', 'b', 'c'] }");
       message.mutable_leader_status()->set_is_leader(address == "c");
+      if (replicas[address].version != peer_protocol_version) {
+        message.mutable_refusal()->set_reason(
+            fmt::format("protocol_version is {}; this replica supports {}", peer_protocol_version,
+                        replicas[address].version));
+      }
       follower_->handle_message(connection, message.SerializeAsString());
     });
     return connection;
@@ -184,6 +191,19 @@ TEST_F(CityFollowerTest, LeavesAFollowerThatAdvancesSlowly) {
     run_reader(1s);
   }
   EXPECT_EQ(get_read_index(), log.size());
+}
+
+TEST_F(CityFollowerTest, FailsOnlyOnceTheWholeCityRunsANewerRelease) {
+  replicas["a"].version = peer_protocol_version + 1;
+  restart_reader();
+  follow_growing_log(30s);
+  for (auto& [address, replica] : replicas) replica.version = peer_protocol_version - 1;
+  restart_reader();
+  run_reader(30s);
+  for (auto& [address, replica] : replicas) replica.version = peer_protocol_version + 1;
+
+  EXPECT_THAT([&] { run_reader(5s); }, testing::ThrowsMessage<std::runtime_error>(
+                                           testing::HasSubstr("start the new release")));
 }
 
 TEST_F(CityFollowerTest, LeavesAPausedFollowerWithinFiveSeconds) {

@@ -97,6 +97,7 @@ PRAGMA user_version = 4;
 // Earlier versions charged a transfer's contents to the event budget, which dropped their rows of
 // `participants`. They saved no sequence of a dropped event, which precedes its source's other
 // ones.
+// Their erasures missed data, so the console repeats each.
 constexpr auto version_5_changes = R"(
 INSERT OR IGNORE INTO participants
   SELECT content.value ->> 0, sequence, time_us FROM entries, json_each(entries.contents) AS content
@@ -115,6 +116,8 @@ CREATE TABLE IF NOT EXISTS causes (
   UNIQUE (object, timer));
 CREATE INDEX IF NOT EXISTS expiring_causes ON causes (id) WHERE timer IN ('message', 'creation');
 CREATE TABLE IF NOT EXISTS unchecked_totals AS SELECT sequence FROM last_sequence WHERE sequence > 0;
+CREATE TABLE IF NOT EXISTS last_migrated_sequence AS SELECT sequence FROM last_sequence;
+UPDATE erased_characters SET is_purged = FALSE;
 CREATE TABLE IF NOT EXISTS dropped_ranges (
   source INTEGER PRIMARY KEY, first_sequence INTEGER NOT NULL, last_sequence INTEGER NOT NULL);
 CREATE INDEX IF NOT EXISTS dropped_ranges_by_end ON dropped_ranges (last_sequence);

@@ -21,6 +21,8 @@
 // - dropped_ranges: source (of event_sources), and the first and last sequence of its dropped
 // events.
 // - unchecked_totals: has a row from the migration until the check of opening_totals.h.
+// - last_migrated_sequence: the entries up to it have no cause that an on_create or a timer passed
+// on.
 // - erased_characters: object, is_purged.
 //
 // The other tables have the service's cursors and counters.

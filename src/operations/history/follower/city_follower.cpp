@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "log_store/replica_storage.h"
+#include "protocol/codec/rules_version.h"
+#include "protocol/codec/version_refusal.h"
 #include "protocol/log_stream.pb.h"
 
 namespace nimbara::history {
@@ -12,6 +14,8 @@ constexpr Duration proposal_retry_interval = 2s;
 constexpr std::size_t max_poll_byte_count = std::size_t{256} << 10U;
 constexpr Duration leader_request_interval = 1s;
 constexpr int stall_request_count = 2;
+// Outlasts a failover beside one upgraded replica, and the default interval of a continuous backup.
+constexpr int upgrade_request_count = 12;
 
 using LeaderStart = std::pair<LogIndex, std::int64_t>;
 
@@ -53,6 +57,11 @@ void CityFollower::handle_message(ConnectionId connection, std::string_view byte
     if (link.stream.owns_connection(connection)) return link.stream.handle_message(bytes);
     if (!link.leader.owns_connection(connection)) continue;
     const auto message = link.leader.handle_message(connection, bytes);
+    if (proto::FromReplica refused;
+        !message && refused.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      const std::uint32_t version = parse_version_refusal(refused.refusal().reason()).value_or(0);
+      if (version > peer_protocol_version) link.newer_version = version;
+    }
     if (link.leader.take_leader_change()) {
       if (link.proposal_time != Instant::max()) link.proposal_time = environment_.get_time();
       link.request_times.clear();
@@ -83,6 +92,7 @@ Instant CityFollower::poll() {
         "the replica addresses are those of another shard; expected shard 0's");
   }
   check_leader_starts();
+  check_release();
   Instant deadline = !is_paused_ && consume_elements() ? environment_.get_time() : Instant::max();
   const proto::WorldDefinition* definition = state_.find_definition();
   while (definition != nullptr && std::ssize(links_) < definition->districts_size()) {
@@ -207,6 +217,7 @@ void CityFollower::request_leader_indexes() {
 // The state's own definition may be so old that every replica of a shard has moved since.
 void CityFollower::handle_leader_reply(ShardLink& link, const proto::StreamReply& reply) {
   link.unanswered_request_count = 0;
+  link.newer_version = 0;
   link.stream.handle_leader_index(LogIndex{reply.applied_index()});
   if (!link.request_times.empty()) {
     link.state_age.record_log_end(LogIndex{reply.applied_index()}, link.request_times.front());
@@ -220,6 +231,18 @@ void CityFollower::handle_leader_reply(ShardLink& link, const proto::StreamReply
       other.leader.add_address(address);
     }
   }
+}
+
+void CityFollower::check_release() const {
+  const std::uint32_t version =
+      std::ranges::max_element(links_, {}, &ShardLink::newer_version)->newer_version;
+  if (version == 0 || std::ranges::any_of(links_, [](const ShardLink& link) {
+        return link.unanswered_request_count < upgrade_request_count;
+      }))
+    return;
+  throw std::runtime_error(fmt::format(
+      "the replicas have peer protocol {}, but this program has {}; start the new release", version,
+      peer_protocol_version));
 }
 
 void CityFollower::check_leader_starts() {

@@ -41,7 +41,8 @@ class CityFollower {
   void handle_connect(ConnectionId connection, const PeerIdentity& peer);
   void handle_message(ConnectionId connection, std::string_view bytes);
   void handle_disconnect(ConnectionId connection);
-  // Passes a bounded amount of elements to the consumer.
+  // Passes a bounded amount of elements to the consumer. Throws std::runtime_error once the city
+  // runs a newer release, so that a supervisor starts that one.
   [[nodiscard]] Instant poll();
 
   [[nodiscard]] std::size_t get_shard_count() const { return links_.size(); }
@@ -85,7 +86,8 @@ class CityFollower {
     Instant proposal_time = Instant::max();
     LogIndex requested_replica_index{};  // The stream's, at request_leader_indexes.
     int unanswered_request_count = 0;    // Counts those of request_leader_indexes.
-    int blocked_request_count = 0;       // Its calls during which next_record lacked a dependency.
+    std::uint32_t newer_version = 0;  // That of a replica that has refused, since the last answer.
+    int blocked_request_count = 0;    // Its calls during which next_record lacked a dependency.
   };
 
   void add_link(const std::vector<std::string>& replica_addresses);
@@ -95,6 +97,7 @@ class CityFollower {
   void handle_leader_reply(ShardLink& link, const proto::StreamReply& reply);
   // Throws if a replica has another log than the one from which the state was computed.
   void check_leader_starts();
+  void check_release() const;
   [[nodiscard]] std::set<ShardId> list_silent_shards() const;
   [[nodiscard]] bool can_apply_next_record(ShardId shard) const;
   [[nodiscard]] std::optional<ShardId> select_next_shard();

@@ -6,16 +6,23 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
+#include "game/actions/presence_queue.h"
 #include "operations/history/database/time_text.h"
 #include "protocol/codec/accounts.h"
 
 namespace nimbara::history {
 namespace {
 
+using Sequences = std::vector<std::int64_t>;
+
+void append_sequences(Statement& rows, Sequences& sequences) {
+  while (rows.step()) sequences.push_back(rows.get_integer(0));
+}
+
 // An action's target and a return's recipient are no participants, so no index has their entries.
 // One scan serves all `characters`.
-void redact_actions_on(const std::set<ObjectId>& characters, Database& database,
-                       Statement& redact_entry) {
+void append_actions_on(const std::set<ObjectId>& characters, Database& database,
+                       Sequences& sequences) {
   std::vector<std::string> ids;
   ids.reserve(characters.size());
   for (const ObjectId id : characters) ids.push_back(std::to_string(to_number(id)));
@@ -24,9 +31,48 @@ void redact_actions_on(const std::set<ObjectId>& characters, Database& database,
       "CASE WHEN instr(arguments, 'target') AND json_valid(arguments) "
       "THEN arguments ->> '$.target' IN ids OR "
       "arguments ->> '$.staff.restore.recipient' IN ids END");
-  std::vector<std::int64_t> sequences;
-  for (rows.bind(nlohmann::json(ids).dump()); rows.step();)
-    sequences.push_back(rows.get_integer(0));
+  append_sequences(rows.bind(nlohmann::json(ids).dump()), sequences);
+}
+
+// The second part selects what the character has caused through messages; see EventBudget.
+void append_indexed_entries(ObjectId character, Database& database, Sequences& sequences) {
+  Statement rows = database.prepare(
+      "SELECT sequence FROM participants WHERE object = ?1 UNION "
+      "SELECT sequence FROM event_costs WHERE source IN "
+      "(SELECT id FROM event_sources WHERE player = ?1 OR name LIKE ?2)");
+  append_sequences(rows.bind(character, "%\n" + std::to_string(to_number(character))), sequences);
+}
+
+// Releases up to 0.5.0 saved no cause of an on_create or a timer. This selects the on_create of
+// each root that the character has created under them, and the first timer that emits each name
+// there. A later timer may be a routine, or another player's.
+void append_unattributed_entries(ObjectId character, Database& database, Sequences& sequences) {
+  Statement rows = database.prepare(R"(
+    WITH RECURSIVE roots (id) AS (
+      SELECT ?1 UNION
+      SELECT item FROM roots CROSS JOIN participants ON object = id CROSS JOIN entries USING (sequence)
+      WHERE actor = id AND name = 'transfer.create' AND destination IS NULL AND (id = ?1 OR action = ?2)
+        AND participants.sequence <= (SELECT sequence FROM last_migrated_sequence)),
+    runs AS (
+      SELECT sequence, action, dense_rank() OVER (
+        PARTITION BY actor, action, name ORDER BY time_us, log_index, transaction_index) AS number
+      FROM roots CROSS JOIN participants ON object = id CROSS JOIN (
+        SELECT sequence, actor, action, name, log_index, transaction_index FROM entries) USING (sequence)
+      WHERE actor = id AND action IN (?2, 'script_timer'))
+    SELECT sequence FROM runs WHERE action = ?2 OR number = 1)");
+  append_sequences(rows.bind(character, std::string_view(game::create_transaction_name)),
+                   sequences);
+}
+
+// It repeats the work of erase_character, which may have been that of an earlier release.
+void redact_remaining_entries(const std::set<ObjectId>& characters, Database& database,
+                              Statement& redact_entry) {
+  Sequences sequences;
+  append_actions_on(characters, database, sequences);
+  for (const ObjectId character : characters) {
+    append_indexed_entries(character, database, sequences);
+    append_unattributed_entries(character, database, sequences);
+  }
   if (sequences.empty()) return;
   database.execute("BEGIN IMMEDIATE");
   try {
@@ -104,13 +150,9 @@ void HistoryEraser::erase_character(ObjectId character) {
   progress_.unpurged_characters.insert(character);
   database_->prepare("INSERT INTO erased_characters VALUES (?, FALSE)").run(character);
   database_->prepare("DELETE FROM keys WHERE object = ?").run(character);
-  // The second part selects what the character has caused through messages; see EventBudget.
-  Statement sequences = database_->prepare(
-      "SELECT sequence FROM participants WHERE object = ?1 UNION "
-      "SELECT sequence FROM event_costs WHERE source IN "
-      "(SELECT id FROM event_sources WHERE player = ?1 OR name LIKE ?2)");
-  for (sequences.bind(character, "%\n" + std::to_string(to_number(character))); sequences.step();)
-    redact_entry_.run(sequences.get_integer(0));
+  Sequences sequences;
+  append_indexed_entries(character, *database_, sequences);
+  for (const std::int64_t sequence : sequences) redact_entry_.run(sequence);
 }
 
 bool HistoryEraser::admit_key(ObjectId owner, const std::string& key, std::int64_t time_us) {
@@ -129,7 +171,8 @@ void HistoryEraser::redact_new_entry(const Entry& entry, std::uint64_t sequence)
 }
 
 bool HistoryEraser::purge_file(const std::set<ObjectId>& characters) {
-  if (scanned_characters_ != characters) redact_actions_on(characters, *database_, redact_entry_);
+  if (scanned_characters_ != characters)
+    redact_remaining_entries(characters, *database_, redact_entry_);
   scanned_characters_ = characters;
   if (!database_->discard_deleted_bytes()) return false;
   for (const ObjectId character : characters) {

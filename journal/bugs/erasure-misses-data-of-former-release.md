@@ -1,0 +1,14 @@
+# Erasures missed data from before the upgrade
+
+- **Found by** an independent model tester of upgrades.
+- **Symptom.** The history kept what a user's `on_create` or timer had emitted under 0.5.0. What an erasure of 0.5.0 had
+  missed in the two databases stayed for good.
+- **Cause.** That release saved no cause of those handlers. A completed erasure was reviewed only against the city.
+- **Fix.** The migration marks every erasure as incomplete, so the console repeats it. The rewrite follows the user's
+  old `transfer.create` entries to its roots, and redacts their `on_create` and, for each event name, their first timer.
+- **Rejected.** Redacting every timer of those roots, or of all objects that the user has touched: it would destroy
+  routines and other users' entries. Who set any other timer is in no saved data once the log is trimmed, so those
+  events remain a known issue.
+- **Test.** `MigratedErasureTest`
+- **Cost.** A city with erasures rewrites its databases after the upgrade, once per 256 characters. A routine of such a
+  root loses its first payload.
