@@ -46,8 +46,9 @@ LocalCluster::LocalCluster(const std::filesystem::path& directory, LocalClusterO
                                              ? "its cluster is already running"
                                              : std::generic_category().message(errno)));
   }
-  options_.executable = std::filesystem::canonical(
-      options_.executable.empty() ? "/proc/self/exe" : options_.executable);
+  is_own_program_ = options_.executable.empty();
+  options_.executable =
+      std::filesystem::canonical(is_own_program_ ? "/proc/self/exe" : options_.executable);
   const auto add_children = [&](Role role, const std::vector<std::string>& addresses) {
     for (std::size_t index = 0; index < addresses.size(); ++index) {
       children_[{role, index}].address = addresses[index];
@@ -163,6 +164,7 @@ void LocalCluster::start_process(ProcessId id) {
       options_.get_process_options ? options_.get_process_options(id) : ProcessOptions{};
   SpawnRequest request{make_arguments(id), options.environment, options.cpus,
                        directory_.get_log_file(get_process_name(id))};
+  request.is_own_program = is_own_program_ && options.executable.empty();
   if (!options.executable.empty()) request.arguments[0] = options.executable;
   for (const auto& [address, replacement] : options.dial_overrides) {
     request.arguments.insert(request.arguments.end(), {"--dial-override", address, replacement});

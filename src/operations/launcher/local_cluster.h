@@ -98,6 +98,7 @@ class LocalCluster {
 
   ClusterDirectory directory_;
   LocalClusterOptions options_;
+  bool is_own_program_ = false;  // options_.executable was empty.
   Deployment deployment_;
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> lock_file_;
   std::unique_ptr<class ProcessSpawner> spawner_;

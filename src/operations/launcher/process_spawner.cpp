@@ -18,6 +18,7 @@ namespace {
 
 // Everything that the child needs, prepared so that it only makes system calls.
 struct ChildSetup {
+  const char* executable = nullptr;
   std::vector<char*> arguments;
   std::vector<char*> environment;
   cpu_set_t cpus{};
@@ -68,7 +69,7 @@ bool reset_signals() {
        ::dup3(error_descriptor, last_kept_descriptor, O_CLOEXEC) >= 0)) {
     error_descriptor = last_kept_descriptor;
     ::closefrom(last_kept_descriptor + 1);
-    ::execve(setup.arguments.front(), setup.arguments.data(), setup.environment.data());
+    ::execve(setup.executable, setup.arguments.data(), setup.environment.data());
   }
   const int error = errno;
   std::ignore = ::write(error_descriptor, &error, sizeof error);
@@ -118,7 +119,14 @@ ProcessSpawner::~ProcessSpawner() = default;
 pid_t ProcessSpawner::spawn_process(const SpawnRequest& request) {
   std::filesystem::create_directories(request.log_file.parent_path());
   const std::vector<std::string> environment = make_environment(request.environment);
-  ChildSetup setup{.arguments = make_pointer_array(request.arguments),
+  // A process is named after the path of execve, so the link serves only for a replaced file.
+  constexpr const char* own_program = "/proc/self/exe";
+  std::error_code ignored_error;
+  const bool is_replaced =
+      request.is_own_program &&
+      !std::filesystem::equivalent(request.arguments.front(), own_program, ignored_error);
+  ChildSetup setup{.executable = is_replaced ? own_program : request.arguments.front().c_str(),
+                   .arguments = make_pointer_array(request.arguments),
                    .environment = make_pointer_array(environment),
                    .log_file = request.log_file.c_str(),
                    .parent_pid = ::getpid()};

@@ -16,6 +16,8 @@ struct SpawnRequest {
   std::map<std::string, std::string> environment;  // Added to that of this process.
   std::vector<int> cpus;                           // Empty inherits the affinity.
   std::filesystem::path log_file;                  // Appended to by stdout and stderr.
+  // Runs this process's program, also if an upgrade has replaced the file of the first argument.
+  bool is_own_program = false;
 };
 
 // Linux sends the parent-death signal when the spawning thread ends, so the spawner has a thread of
