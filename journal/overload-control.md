@@ -42,7 +42,7 @@ activations and pings then keep both gateways saturated. The last row's changes 
 ## Nodes
 
 A slower clock does not reduce the actions that players send, so only a refusal bounds their wait. A node refuses after 2.5 s,
-and only if every poll of that time has left actors deferred. The longest wait is 3.1 s.
+and only if every poll of that time has left actors deferred. The longest wait is 3.1 s. [action-overload.md](action-overload.md) has the later rule.
 
 ## The leadership
 

@@ -16,7 +16,7 @@ Five are strict again, three are partly restored, and six are unchanged.
 | V4 | The client audit | Partly restored | An incomplete first frame and a timeout of 20 s fail again. The run in ctest still has `--safety-only`, so it ignores waits of 5 to 20 s, and stale, deleted or absent objects. Any `rate_limited` passes, and `repeatAction` retries it without limit. |
 | V5 | Faults that hit a backlog | Strict again | Nothing. The change is reverted. |
 | V6 | `full_restart.toml` | Still weaker | The scenario is still deleted, and with it the checker's verdict on a restart of all replicas, nodes and gateways together. |
-| V7 | The flood in `runaway_script_test.js` | Still weaker | The refusal of all but one of 180 unprivileged actions. `k76_short_overload_refuses_actions.js` shows the bug as an expected failure. |
+| V7 | The flood in `runaway_script_test.js` | Strict again | Nothing. The unprivileged flood accepts no refusal. |
 | V8 | Slow steps on levels | Strict again | Only a wall, a steep slope, a ceiling or a building near the step excuses it. Every version of the level counts. |
 | V9 | The split of a crowd | Still weaker | An unsplit crowd of over 150 players, up to half the mean per node, once that mean exceeds 300. `partitioning.md` states that threshold, and P22 does not. |
 | V10 | Entering an event's area | Strict again | Nothing. The tolerance is 50 ms again. |

@@ -1,4 +1,6 @@
 // Each role in turn is offered twice its capacity.
+#include <ranges>
+
 #include "tests/simulator/open_loop_load.h"
 #include "tests/unit/script/test_content.h"
 
@@ -24,7 +26,9 @@ class CapacityTest : public testing::TestWithParam<std::uint64_t> {
     proto::CreateWorld world = builder.get_world();
     world.mutable_definition()->set_content(
         script::make_content("nimbara.define_action('work', function(actor)"
-                             " for _ = 1, 2000 do end nimbara.mint_money(actor, 1) end)")
+                             " for _ = 1, 2000 do end nimbara.mint_money(actor, 1) end)"
+                             " nimbara.define_action('mint', function(actor)"
+                             " nimbara.mint_money(actor, 1) end)")
             .SerializeAsString());
     return world;
   }
@@ -48,6 +52,25 @@ class CapacityTest : public testing::TestWithParam<std::uint64_t> {
                                 static_cast<double>(slots.back() - slots.front() + 1));
     }
     return rate;
+  }
+
+  // Counts the actions that a partition has refused although its latest step was not at the floor.
+  [[nodiscard]] int count_refusals_above_floor() const {
+    constexpr std::uint64_t floor_slot_count = 9;
+    std::map<std::uint32_t, std::pair<std::uint64_t, std::uint64_t>> latest_slots;
+    int refusal_count = 0;
+    for (const proto::DumpEntry& entry : city_.get_log().get_dump()) {
+      const proto::Batch& batch = entry.record().session_record().batch();
+      auto& [previous_slot, slot] = latest_slots[batch.header().partition()];
+      for (const proto::Transaction& transaction : batch.transactions()) {
+        if (transaction.result() == proto::RESULT_RATE_LIMITED &&
+            slot - previous_slot < floor_slot_count)
+          ++refusal_count;
+      }
+      if (batch.header().slot() != 0 && batch.header().type() == proto::BATCH_STEP)
+        previous_slot = std::exchange(slot, batch.header().slot());
+    }
+    return refusal_count;
   }
 
   // Raises `cost` of all `hosts` until the busiest would need two CPUs for the healthy run's work.
@@ -127,12 +150,49 @@ TEST_P(CapacityTest, GatewaysWithCostlyFramesServeEveryAction) {
   EXPECT_THAT(report.result_counts, testing::ElementsAre(testing::Key(proto::RESULT_OK)));
 }
 
+// Every player keeps sending twice its share, so no order of service could bound the waits.
 TEST_P(CapacityTest, OverloadedNodeRefusesTheExcessActions) {
   auto counts =
       run_overload(city_.nodes, &SimulatedHost::script_instruction_duration).result_counts;
   EXPECT_GT(counts[proto::RESULT_RATE_LIMITED], 0);
   EXPECT_GT(counts[proto::RESULT_OK], counts[proto::RESULT_RATE_LIMITED] * 0.9);
   EXPECT_EQ(counts.size(), 2);
+  EXPECT_EQ(count_refusals_above_floor(), 0);
+}
+
+// 20 players send 30 actions of 20 ms each.
+TEST_P(CapacityTest, BurstOfActionsSlowsTheClockAndIsServedWhole) {
+  for (SimulatedHost* node : city_.nodes) node->script_instruction_duration = 10us;
+  const LogIndex start_index = city_.get_log().get_last_index();
+  auto counts = load_->run_load(30ms, /*interval=*/1ms).result_counts;
+  ASSERT_THAT(counts, testing::IsEmpty());
+  city_.cluster.run_for(10s);
+  EXPECT_LT(measure_clock_rate(start_index), 0.3);
+  city_.cluster.run_for(10s);
+  EXPECT_EQ(get_clock_rate(), 1);
+  counts = load_->run_load(action_interval, action_interval).result_counts;
+  EXPECT_GE(counts[proto::RESULT_OK], 600);
+  EXPECT_EQ(counts.size(), 1);
+}
+
+// The others need eight times the node's capacity. The bystander sends as many actions as each of
+// them, which take no script time.
+TEST_P(CapacityTest, PlayerWithinItsFairShareIsNotRefused) {
+  for (SimulatedHost* node : city_.nodes) node->script_instruction_duration = 25us;
+  const SimulatedCity::Player& bystander = city_.players[0];
+  std::vector<std::uint64_t> sequences;
+  for (int round = 0; round < 200; ++round) {
+    sequences.push_back(city_.send_action(bystander, script::make_script_action("mint")));
+    for (const SimulatedCity::Player& player : city_.players | std::views::drop(1))
+      ASSERT_NE(city_.send_action(player, script::make_script_action("work")), 0U);
+    city_.cluster.run_for(action_interval);
+    if (round >= 30) {
+      ASSERT_EQ(bystander.get_process().find_result(sequences[round - 30]), proto::RESULT_OK)
+          << "round " << round;
+    }
+  }
+  EXPECT_EQ(city_.players[1].get_process().find_result(150), proto::RESULT_RATE_LIMITED);
+  EXPECT_EQ(count_refusals_above_floor(), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CapacityTest, testing::Values(1, 2, 3));

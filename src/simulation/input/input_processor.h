@@ -29,6 +29,8 @@ class InputProcessor {
 
   // Renews the time budget of actions.
   void start_poll(Instant now) { scheduler_.start_poll(now); }
+  // True while the partition must step at the lowest clock rate.
+  [[nodiscard]] bool is_overloaded() const { return scheduler_.is_overloaded(); }
   // Returns whether handle_input would apply `input` as a login now. Gateways repeat a login.
   [[nodiscard]] bool is_login_applicable(const proto::Input& input) const;
   // Both return false if they concern no character of this partition.
@@ -81,8 +83,9 @@ class InputProcessor {
   void accept_action(const Object& character, Controller& controller, proto::Input& input);
   void run_actions(ObjectId id, Controller& controller, const proto::TargetReply* reply,
                    bool is_admitted = false);
-  // Returns whether `action` has waited so long for CPU time that it is refused.
-  [[nodiscard]] bool must_shed(const proto::Input::Action& action) const;
+  [[nodiscard]] Duration get_queue_delay(const proto::Input::Action& action) const;
+  // Call it when the character's first action starts. Returns whether it is refused for overload.
+  [[nodiscard]] bool decide_shedding(ObjectId id, const Controller& controller);
   // Returns whether the first action of a locked character has timed out.
   bool await_unlock(ObjectId id, const Controller& controller);
   void erase_waits(ObjectId id);

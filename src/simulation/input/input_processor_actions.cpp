@@ -1,10 +1,12 @@
 // The action queue of each character, and the requests that bring an action's parties together.
 #include <algorithm>
+#include <utility>
 
 #include "core/limits.h"
 #include "core/planted_bugs.h"
 #include "game/transaction/objects.h"
 #include "protocol/codec/conversions.h"
+#include "simulation/clock/step_scheduler.h"
 #include "simulation/feed/ghost_feed.h"
 #include "simulation/input/input_processor.h"
 #include "simulation/input/input_timing.h"
@@ -189,8 +191,9 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     if (is_locked && !await_unlock(id, controller)) return suspend_wait(id);
     const bool has_started = waits_.contains(id) || scripts_.get_actions().has_waiting_action(id);
     if (!is_admitted && !has_started && !scheduler_.admit_actor(id)) return;
+    const bool is_shed = !has_started && decide_shedding(id, controller);
     game::ParsedAction parsed =
-        action.is_rate_limited() || (!has_started && must_shed(action))
+        action.is_rate_limited() || is_shed
             ? game::ParsedAction{.name = "rate_limited", .refusal = proto::RESULT_RATE_LIMITED}
             : game::parse_action(id, action.action(), action.is_privileged());
     const bool is_scripted = scripts_.prepare_action(id, action.is_privileged(), parsed);
@@ -208,7 +211,8 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
                              controller.actions.begin()->second.return_count() > 0);
     const Instant start_time = context_.environment.get_time();
     const bool is_executed = execute_action(id, action, parsed, is_scripted);
-    scheduler_.record_spent_time(context_.environment.get_time() - start_time);
+    const Duration duration = context_.environment.get_time() - start_time;
+    is_shed ? scheduler_.record_refusal(duration) : scheduler_.record_run(id, duration);
     if (!is_executed) {
       if (!scripts_.get_actions().has_waiting_action(id)) return;
       if (scripts_.get_actions().is_awaiting_party(id)) prefetcher_.start_prefetch(id);
@@ -228,12 +232,27 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
   }
 }
 
-// A slower clock doesn't reduce the actions that players send. Operators pace their own.
-bool InputProcessor::must_shed(const proto::Input::Action& action) const {
-  return scheduler_.get_backlog_duration() >= input_timing.max_queue_delay &&
-         !action.is_privileged() &&
-         action.due_slot() + input_timing.max_queue_delay / context_.step_duration <=
-             to_number(context_.get_current_slot());
+Duration InputProcessor::get_queue_delay(const proto::Input::Action& action) const {
+  return context_.step_duration *
+         static_cast<std::int64_t>(to_number(context_.get_current_slot()) - action.due_slot());
+}
+
+// The slowest clock frees the steps' time, but doesn't reduce the actions that players send. Only a
+// refusal then bounds the wait of an actor that keeps sending more than its turns serve. A burst
+// has no recent arrivals, and is served whole. Operators pace their own actions.
+bool InputProcessor::decide_shedding(ObjectId id, const Controller& controller) {
+  const proto::Input::Action& action = controller.actions.begin()->second.action();
+  if (action.is_privileged() || scheduler_.get_backlog_duration() == Duration{}) return false;
+  const Duration delay = std::min(get_queue_delay(action), scheduler_.get_backlog_duration());
+  scheduler_.record_queue_delay(delay);
+  const bool is_clock_at_floor = step_interval_ >= context_.step_duration * max_slot_count_per_step;
+  if (delay < input_timing.max_queue_delay || !is_clock_at_floor) return false;
+  const Duration period = delay / 2;
+  const auto arrival_count = std::ranges::count_if(controller.actions, [&](const auto& entry) {
+    return get_queue_delay(entry.second.action()) < period;
+  });
+  // Equal rates can differ by one within a period.
+  return std::cmp_greater(arrival_count, scheduler_.count_recent_runs(id, period) + 1);
 }
 
 // Every queued action needs the character, so their timeouts run concurrently.

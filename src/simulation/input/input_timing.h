@@ -14,7 +14,9 @@ struct InputTiming {
   Duration prefetch_request_interval = 5 * request_interval;
   // A backlog without a result for this long fetches nothing, and no loan is kept for longer.
   Duration prefetch_timeout = PartyPin::first_duration;
-  // An overloaded partition refuses a player's action that it has queued for this long.
+  // A partition slows its clock to the floor once a player's action has waited this long for a CPU.
+  Duration dilation_queue_delay = 1'250ms;
+  // At the floor, it refuses an action of this age if the actor is above its fair share.
   Duration max_queue_delay = 2'500ms;
 
   // Returns the violated constraint, or an empty string.
@@ -22,6 +24,8 @@ struct InputTiming {
     if (prefetch_delay <= request_interval) return "prefetch_delay must exceed request_interval";
     if (prefetch_timeout < 4 * prefetch_request_interval || prefetch_timeout > 2s)
       return "prefetch_timeout must span four requests, and delay a lent player by at most 2 s";
+    if (max_queue_delay < dilation_queue_delay + 1s)
+      return "max_queue_delay must exceed dilation_queue_delay by two steps at the floor";
     if (max_queue_delay > 3s)
       return "max_queue_delay must leave 2 s of an input's 5 s for its client and a slow step";
     return {};

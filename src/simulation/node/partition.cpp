@@ -156,7 +156,7 @@ Instant Partition::poll() {
   scripts_.get_jobs().start_poll();
   inputs_.start_poll(now);
   window_.remove_saved_steps(context_.outbox.get_saved_sequence(), now);
-  if (context_.are_gateways_overloaded) window_.throttle_steps();
+  if (context_.are_gateways_overloaded || inputs_.is_overloaded()) window_.throttle_steps();
   context_.log_delay = window_.get_log_delay(now);
   if (now >= inputs_.get_retry_time()) retry_handlers();
   for (const proto::Message& message : attacks_.take_messages()) {

@@ -44,8 +44,6 @@ test("a flood of endless handlers does not stall one node after another", async 
   assert.deepEqual(await runFlood("--privileged"), new Set(["script_error"]));
 });
 
-test("an unprivileged flood of endless handlers gets only errors and refusals", async () => {
-  const codes = await runFlood();
-  codes.delete("rate_limited"); // An overloaded node refuses their late actions.
-  assert.deepEqual(codes, new Set(["script_error"]));
+test("an unprivileged flood of endless handlers gets only errors", async () => {
+  assert.deepEqual(await runFlood(), new Set(["script_error"]));
 });
