@@ -7,5 +7,5 @@
   After three large offers that is about 1 KiB, and each further account can reduce it by a quarter.
 - **Still open.** Admitting 64 offers of 3 KiB needs 192 KiB, which every change of the section would write to the log and send to the
   victim. With less, some offer is refused or displaced, and displacing only offers let other players remove one.
-- **Tests.** In `tests/reproductions`, `fixed/game_rules/large_offers_block_other_senders.js` failed before, and `open/large_offers_block_large_offer.js` shows the rest.
+- **Tests.** In `tests/reproductions`, `fixed/game_rules/large_offers_block_other_senders.js` failed before, and [the rest was fixed later](strangers-block-trade-offers.md).
 - **Cost.** Offers can take 18 KiB instead of 15.

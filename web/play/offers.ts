@@ -8,7 +8,7 @@ import { assignSlots, type Slot } from "./row_slots.js";
 
 // A click or a key that was meant for a vanished offer must not accept the next one.
 const ACCEPTANCE_DELAY_MS = 1000;
-// A declined offer stays pending in the city until it expires.
+// An offer is hidden before its decline is saved, and if it can no longer be accepted.
 const DECLINED_STORAGE_KEY = "declined-offers";
 
 function getKey({ offerer, sequence }: TradeOffer): string {
@@ -70,7 +70,7 @@ export class Offers {
     this.#actionSender.runAction({ label: `Accept the offer of ${this.#getOffererName(offer)}`, subject: getKey(offer), send });
   }
 
-  // The game rules have no action for a decline, so a reply tells the offerer.
+  // A reply tells the offerer. It needs the offer, so it precedes the decline.
   #declineOffer(offer: TradeOffer): void {
     const name = this.#getOffererName(offer);
     if (this.#actionSender.hasPendingAction(getKey(offer))) {
@@ -81,7 +81,9 @@ export class Offers {
       subject: `decline ${getKey(offer)}`,
       send: () => {
         this.#hideOffer(offer);
-        return this.#client.actions.replyToOffer(offer, `/me declines the offer of ${name}`);
+        const reply = this.#client.actions.replyToOffer(offer, `/me declines the offer of ${name}`);
+        this.#client.actions.declineTrade(offer).catch(() => undefined); // The reply reports a failure.
+        return reply;
       },
     });
   }

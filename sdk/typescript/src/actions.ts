@@ -96,6 +96,9 @@ export function createActions(
     },
     acceptTrade: ({ offerer, sequence }: Pick<TradeOffer, "offerer" | "sequence">) =>
       send({ case: "acceptTrade", value: { offerSequence: BigInt(sequence) } }, offerer),
+    /** Removes the offer. That sender's later offers give way to other senders' until one is accepted. */
+    declineTrade: ({ offerer, sequence }: Pick<TradeOffer, "offerer" | "sequence">) =>
+      send({ case: "declineTrade", value: { offerer, offerSequence: BigInt(sequence) } }),
     /** Chat that only the sender of a pending offer receives, anywhere in the city. */
     replyToOffer: ({ offerer }: Pick<TradeOffer, "offerer">, text: string) =>
       send({ case: "chat", value: { text } }, offerer),

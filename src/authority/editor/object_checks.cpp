@@ -12,7 +12,11 @@ namespace {
 
 // Each has room for its built-in state, and for the custom fields of all three sections.
 constexpr std::size_t max_public_section_byte_count = 32'768;
-constexpr std::size_t max_controller_section_byte_count = 49'152;
+
+std::size_t get_max_controller_section_byte_count(const Rules& rules) {
+  if (rules.has_large_controller_section) return 65'536;
+  return rules.has_own_client_section_limits ? 49'152 : max_state_section_byte_count;
+}
 
 constexpr std::uint32_t all_layers =
     proto::LAYER_FINE | proto::LAYER_COARSE | proto::LAYER_OBSTACLE;
@@ -37,9 +41,7 @@ void check_section_sizes(ObjectId id, const proto::ObjectData& data, std::uint32
   check_size(data.public_state(), Rules{rules_version}.has_own_client_section_limits
                                       ? max_public_section_byte_count
                                       : max_state_section_byte_count);
-  check_size(data.controller_state(), Rules{rules_version}.has_own_client_section_limits
-                                          ? max_controller_section_byte_count
-                                          : max_state_section_byte_count);
+  check_size(data.controller_state(), get_max_controller_section_byte_count(Rules{rules_version}));
   check_size(data.server_state(), Rules{rules_version}.has_own_server_section_limit
                                       ? max_server_section_byte_count
                                       : max_state_section_byte_count);

@@ -87,6 +87,7 @@ Signature get_signature(const Action& action) {
     case Action::kJoinChannel:
     case Action::kLeaveChannel:
     case Action::kRespawn:
+    case Action::kDeclineTrade:
     case Action::kScript:
     case Action::TYPE_NOT_SET:
       break;
@@ -175,6 +176,9 @@ void run_untargeted_rule(Transaction& transaction, const Action& action) {
                                     action.leave_channel().name(), /*is_member=*/false);
     case Action::kRespawn:
       return respawn_character(transaction);
+    case Action::kDeclineTrade:
+      return decline_trade(transaction, ObjectId{action.decline_trade().offerer()},
+                           action.decline_trade().offer_sequence());
     default:
       throw Refusal{proto::RESULT_UNKNOWN_ACTION};
   }

@@ -1,6 +1,7 @@
 #include "game/actions/trade.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/limits.h"
 #include "game/actions/health.h"
@@ -74,9 +75,9 @@ std::size_t get_exempt_byte_count(const std::vector<Offer>& offers) {
              spare_divisor;
 }
 
-// An offer displaces only older offers of its own sender, or of a sender with a larger share, who
-// always keeps its newest.
-void add_offer(std::vector<Offer>& offers, Offer offer) {
+// An offer displaces only older offers of its own sender, of a sender with a larger share, who
+// always keeps its newest, or of a declined sender, unless its own sender is one too.
+void add_offer(std::vector<Offer>& offers, Offer offer, const proto::ServerState& recipient_state) {
   const std::uint64_t offerer = offer.shown.offerer();
   require(offer.shown.ByteSizeLong() <= sender_offer_limit.byte_count,
           proto::RESULT_LIMIT_EXCEEDED);
@@ -96,7 +97,15 @@ void add_offer(std::vector<Offer>& offers, Offer offer) {
   const auto get_displaceable_share = [&](const Offer& other) {
     return is_only_offer(other) ? 0.0 : get_sender_share(other);
   };
+  const auto is_declined = [&](const Offer& other) {
+    return std::ranges::count(recipient_state.declined_offerers(), other.shown.offerer()) > 0;
+  };
   while (measure_share(offers, 0, recipient_offer_limit) > 1) {
+    const auto declined = std::ranges::find_if(offers, is_declined);
+    if (declined != offers.end() && !is_declined(offers.back())) {
+      offers.erase(declined);
+      continue;
+    }
     const auto largest = std::ranges::max_element(offers, {}, get_displaceable_share);
     if (get_displaceable_share(*largest) <= get_sender_share(offers.back())) {
       require(offers.size() <= recipient_offer_limit.offer_count && is_only_offer(offers.back()) &&
@@ -106,6 +115,32 @@ void add_offer(std::vector<Offer>& offers, Offer offer) {
     }
     offers.erase(largest);
   }
+}
+
+std::vector<Offer>::iterator require_offer(std::vector<Offer>& offers, ObjectId offerer,
+                                           std::uint64_t offer_sequence) {
+  const auto offer = std::ranges::find_if(offers, [&](const Offer& candidate) {
+    return ObjectId{candidate.shown.offerer()} == offerer &&
+           candidate.shown.offer_sequence() == offer_sequence;
+  });
+  require(offer != offers.end(), proto::RESULT_NO_SUCH_OFFER);
+  return offer;
+}
+
+// Updates the actor's declined_offerers, which has room for every sender of a full set of offers.
+void set_offerer_declined(Transaction& transaction, ObjectId offerer, bool is_declined) {
+  proto::ServerState state = get_server_state(*transaction.get_actor().data);
+  auto& ids = *state.mutable_declined_offerers();
+  const auto position = std::find(ids.begin(), ids.end(), to_number(offerer));
+  if ((position != ids.end()) == is_declined) return;
+  if (is_declined) {
+    if (std::cmp_greater_equal(ids.size(), recipient_offer_limit.offer_count))
+      ids.erase(ids.begin());
+    ids.Add(to_number(offerer));
+  } else {
+    ids.erase(position);
+  }
+  transaction.set_state(transaction.get_actor_id(), state);
 }
 
 Goods get_offered_goods(const proto::TradeTerms& terms) {
@@ -214,7 +249,7 @@ void offer_trade(Transaction& transaction, const Object& partner, const proto::T
         describe_goods(transaction, get_offered_goods(terms), sender_offer_limit.byte_count);
   }
   std::vector<Offer> offers = read_current_offers(transaction, partner);
-  add_offer(offers, std::move(offer));
+  add_offer(offers, std::move(offer), get_server_state(*partner.data));
   // It reads all contents, so it follows the checks of the limits.
   offers.back().digest = digest_terms(transaction.get_store(), terms, offerer, partner.id);
   save_offers(transaction, partner.id, std::move(offers));
@@ -222,17 +257,21 @@ void offer_trade(Transaction& transaction, const Object& partner, const proto::T
 
 void accept_trade(Transaction& transaction, ObjectId offerer, std::uint64_t offer_sequence) {
   std::vector<Offer> offers = read_current_offers(transaction, transaction.get_actor());
-  const auto offer = std::ranges::find_if(offers, [&](const Offer& candidate) {
-    return ObjectId{candidate.shown.offerer()} == offerer &&
-           candidate.shown.offer_sequence() == offer_sequence;
-  });
-  require(offer != offers.end(), proto::RESULT_NO_SUCH_OFFER);
+  const auto offer = require_offer(offers, offerer, offer_sequence);
   const proto::ResultCode restraint =
       find_restraint(get_public_state(*transaction.get_object(offerer).data));
   require(restraint == proto::RESULT_OK, restraint);
   exchange_goods(transaction, *offer);
   offers.erase(offer);
   save_offers(transaction, transaction.get_actor_id(), std::move(offers));
+  set_offerer_declined(transaction, offerer, /*is_declined=*/false);
+}
+
+void decline_trade(Transaction& transaction, ObjectId offerer, std::uint64_t offer_sequence) {
+  std::vector<Offer> offers = read_current_offers(transaction, transaction.get_actor());
+  offers.erase(require_offer(offers, offerer, offer_sequence));
+  save_offers(transaction, transaction.get_actor_id(), std::move(offers));
+  set_offerer_declined(transaction, offerer, /*is_declined=*/true);
 }
 
 bool has_offer_from(const Transaction& transaction, ObjectId offerer) {

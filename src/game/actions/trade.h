@@ -8,12 +8,13 @@
 namespace nimbara::game {
 
 // Limits the size of a recipient's offers, with those that are exempt from recipient_offer_limit.
-inline constexpr std::size_t max_total_offer_byte_count = 18'432;
+inline constexpr std::size_t max_total_offer_byte_count = 34'816;
 
 // The rules of the actions with the same names. The caller has checked the partner's kind and
 // range.
 void offer_trade(Transaction& transaction, const Object& partner, const proto::TradeTerms& terms);
 void accept_trade(Transaction& transaction, ObjectId offerer, std::uint64_t offer_sequence);
+void decline_trade(Transaction& transaction, ObjectId offerer, std::uint64_t offer_sequence);
 
 // Returns whether the actor has an unexpired offer from `offerer`.
 [[nodiscard]] bool has_offer_from(const Transaction& transaction, ObjectId offerer);

@@ -32,6 +32,7 @@ struct Rules {
 
   bool seals_foreign_placements = version >= 5;
 
+  bool has_large_controller_section = version >= 6;
   bool has_user_directory = version >= 6;
   bool keeps_first_leader_start = version >= 6;
   bool renumbers_duplicate_items = version >= 6;  // On import.

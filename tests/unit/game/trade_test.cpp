@@ -182,8 +182,47 @@ TEST_F(TradeTest, LargeOnlyOffersAreNotDisplacedAndBlockNoSmallOne) {
     offer_to_bob(ObjectId{sender.id()}, fmt::format("offered_item: {}", to_number(bag)));
   }
   EXPECT_EQ(get_bob_state().trade_offers_size(), sender_count);
-  merge_public_state(alice_item, fmt::format("name: '{}'", std::string(1100, 'x')));
-  EXPECT_EQ(run_as(alice, bob, "offer_trade { offered_item: 10 }"), proto::RESULT_LIMIT_EXCEEDED);
+  merge_public_state(alice_item, fmt::format("name: '{}'", std::string(2900, 'x')));
+  EXPECT_EQ(run_as(alice, bob, "offer_trade { offered_item: 10 }"), proto::RESULT_OK);
+  EXPECT_EQ(get_bob_state().trade_offers_size(), sender_count + 1);
+}
+
+TEST_F(TradeTest, DeclinedSendersCannotBlockAnOfferAgain) {
+  const auto fill_offers = [&] {
+    for (std::uint64_t index = 1; index <= recipient_offer_limit.offer_count; ++index) {
+      const ObjectId sender{100 + index};
+      for (std::size_t byte_count = 2900;; byte_count = byte_count * 3 / 4) {
+        merge_public_state(ObjectId{1000 * index},
+                           fmt::format("name: '{}'", std::string(byte_count + 1, 'x')));
+        const std::string action = fmt::format("offer_trade {{ offered_item: {} }}", 1000 * index);
+        if (run_as(sender, bob, action) == proto::RESULT_OK) break;
+        ASSERT_GT(byte_count, 0U);
+      }
+    }
+    ASSERT_LE(get_bob_state().ByteSizeLong(), max_total_offer_byte_count + 256);
+  };
+  for (std::uint64_t index = 1; index <= recipient_offer_limit.offer_count; ++index) {
+    proto::Object sender = make_character(ObjectId{100 + index}, make_pose(100, 100), 1);
+    sender.set_layers(online_character_layers);
+    add_object(sender);
+    add_object(make_item(ObjectId{1000 * index}, ObjectId{sender.id()}, 1));
+  }
+  merge_public_state(alice_item, fmt::format("name: '{}'", std::string(2900, 'x')));
+  fill_offers();
+  ASSERT_EQ(run_as(alice, bob, "offer_trade { offered_item: 10 }"), proto::RESULT_LIMIT_EXCEEDED);
+
+  const proto::ControllerState state = get_bob_state();
+  for (const auto& offer : state.trade_offers()) {
+    const std::string decline = fmt::format("decline_trade {{ offerer: {} offer_sequence: {} }}",
+                                            offer.offerer(), offer.offer_sequence());
+    EXPECT_EQ(run_as(bob, {}, decline), proto::RESULT_OK);
+    EXPECT_EQ(run_as(bob, {}, decline), proto::RESULT_NO_SUCH_OFFER);
+  }
+  EXPECT_EQ(get_bob_state().trade_offers_size(), 0);
+  fill_offers();
+  const proto::Action acceptance = offer_to_bob(alice, "offered_item: 10");
+  std::ignore = run_as(ObjectId{101}, bob, "offer_trade { offered_item: 1000 }");
+  EXPECT_EQ(run_as(bob, acceptance), proto::RESULT_OK);
 }
 
 TEST_F(TradeTest, OfferOfARestrainedCharacterCannotBeAccepted) {
