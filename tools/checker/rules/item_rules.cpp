@@ -92,6 +92,7 @@ void verify_sale(ActionVerifier& verifier, const Action::Item& units, ObjectId s
 }
 
 // Expired offers take no room, and a sender with several gives way to one with a smaller share.
+// A declined sender gives way to every other.
 void verify_offer_limits(ActionVerifier& verifier, const proto::TradeTerms& terms) {
   const std::size_t new_byte_count =
       max_offer_header_byte_count + terms.ByteSizeLong() +
@@ -107,8 +108,13 @@ void verify_offer_limits(ActionVerifier& verifier, const proto::TradeTerms& term
   std::map<std::uint64_t, std::size_t> other_counts;
   std::size_t max_other_count = 0;
   const proto::ControllerState state = verifier.target.details->parse_controller_state();
+  const proto::ServerState server_state = verifier.target.details->parse_server_state();
+  const auto is_declined = [&](std::uint64_t offerer) {
+    return std::ranges::count(server_state.declined_offerers(), offerer) > 0;
+  };
   for (const auto& offer : state.trade_offers()) {
     if (offer.expiry_world_time_us() <= verifier.context.min_world_time_us) continue;
+    if (is_declined(offer.offerer()) && !is_declined(to_number(verifier.actor_id))) continue;
     ++offer_count;
     byte_count += offer.ByteSizeLong();
     if (ObjectId{offer.offerer()} == verifier.actor_id) {
@@ -162,6 +168,20 @@ void verify_offer(ActionVerifier& verifier) {
   }
   require_cash(verifier, terms.offered_cash(), verifier.actor_id);
   verify_offer_limits(verifier, terms);
+}
+
+void verify_decline(ActionVerifier& verifier) {
+  const Action::DeclineTrade& decline = verifier.action.decline_trade();
+  const proto::ControllerState state = verifier.actor.details->parse_controller_state();
+  const auto offer = std::ranges::find_if(state.trade_offers(), [&](const auto& candidate) {
+    return candidate.offerer() == decline.offerer() &&
+           candidate.offer_sequence() == decline.offer_sequence();
+  });
+  const std::int64_t expiry_us =
+      offer != state.trade_offers().end() ? offer->expiry_world_time_us() : 0;
+  verifier.require(expiry_us > verifier.context.min_world_time_us, RESULT_NO_SUCH_OFFER,
+                   "the actor has no such offer");
+  verifier.allow_refusal(expiry_us <= verifier.context.max_world_time_us, RESULT_NO_SUCH_OFFER);
 }
 
 void verify_acceptance(ActionVerifier& verifier) {
@@ -298,6 +318,9 @@ bool verify_item_action(ActionVerifier& verifier) {
       break;
     case Action::kAcceptTrade:
       verify_acceptance(verifier);
+      break;
+    case Action::kDeclineTrade:
+      verify_decline(verifier);
       break;
     case Action::kRemotePay:
       verifier.require_remote_target();
