@@ -10,9 +10,10 @@
 
 The gateway ends both logins with `REASON_KICKED`, because clients of 0.3.0 redial after `REASON_UNAVAILABLE`.
 
-**Still open.** Changes outside actions, such as those of timers, keep the allowance per change, up to the limits of the state
-sections. An allowance without stored state also refuses state that shrinks and grows back: a timer that sets itself again could
-stop for good, and a returning loan could be refused. `KnownDefectSmallChangesOutsideActionsGrowAFullShard` shows it.
+**Timers.** Changes outside actions at first kept the allowance per change, for fear that a timer that sets itself again would stop, or a
+returning loan be refused. Neither applies: the shared allowance counts no timers, and a loan returns without the guard. So every script
+handler now shares it too. `GrowthGuardTest.SmallChangesOfATimerShareOneAllowanceInAFullShard` replaces the expected failure, which changed a name
+outside any handler. A handler that exceeds the allowance fails like any other that meets a limit.
 
 **Tests.** `districts/full_shard`, `OverloadTest.FullCityRefusesANewAccountAndALargeInventory`.
 

@@ -41,7 +41,8 @@ std::size_t measure_custom_state(const proto::ObjectData& data) {
   return state.ByteSizeLong();
 }
 
-// The allowance ends at the next multiple of its size, so repeated actions share it.
+// The allowance ends at the next multiple of its size, so repeated actions and handlers
+// share it. Only they can enlarge the custom state without end.
 bool is_within_allowance(proto::ObjectData data, const Operation::Update& update) {
   const std::size_t block_index = measure_custom_state(data) / max_routine_growth_byte_count;
   if (update.has_public_state()) data.set_public_state(update.public_state());
@@ -82,7 +83,8 @@ std::size_t measure_with_contents(const ObjectStore& store, ObjectId id) {
   return byte_count;
 }
 
-bool GrowthGuard::admit_operation(const Operation& operation, bool is_in_action) {
+bool GrowthGuard::admit_operation(const Operation& operation, const proto::Transaction& record) {
+  const bool is_in_action = record.action_sequence() != 0;
   switch (operation.type_case()) {
     case Operation::kCreate: {
       if (is_returning_goods_) return true;
@@ -92,7 +94,7 @@ bool GrowthGuard::admit_operation(const Operation& operation, bool is_in_action)
               reserve_bytes(ObjectId{object.holder()}, estimate_byte_count(object.data())));
     }
     case Operation::kUpdate:
-      return admit_update(operation.update(), is_in_action) ||
+      return admit_update(operation.update(), is_in_action || !record.handler().empty()) ||
              (!is_in_action && is_failure_record(store_, operation.update()));
     case Operation::kMoveItem:
       return admit_move(operation.move_item());
@@ -126,13 +128,13 @@ void GrowthGuard::discard_measurements() {
 }
 
 // The limit on state sections bounds a root's own state.
-bool GrowthGuard::admit_update(const Operation::Update& update, bool is_in_action) {
+bool GrowthGuard::admit_update(const Operation::Update& update, bool shares_allowance) {
   const Object* object = store_.find(ObjectId{update.object()});
   const std::size_t growth = object == nullptr ? 0 : get_growth(*object->data, update);
   if (growth == 0) return true;
   if (object->is_root()) {
     return !is_state_full() || (growth <= max_routine_growth_byte_count &&
-                                (!is_in_action || is_within_allowance(*object->data, update)));
+                                (!shares_allowance || is_within_allowance(*object->data, update)));
   }
   return !is_state_full() && reserve_bytes(object->holder, growth);
 }

@@ -27,15 +27,16 @@ class GrowthGuard {
   void set_restrictions(const proto::GrowthRestrictions& restrictions) {
     restrictions_ = &restrictions;
   }
-  // Call it before the operation is applied. It may admit an invalid one.
-  [[nodiscard]] bool admit_operation(const proto::Operation& operation, bool is_in_action);
+  // Call it before the operation of `record` is applied. It may admit an invalid one.
+  [[nodiscard]] bool admit_operation(const proto::Operation& operation,
+                                     const proto::Transaction& record);
   // Names the limit for which admit_operation has refused `operation`.
   [[nodiscard]] std::string describe_limit(const proto::Operation& operation) const;
   // Call it after operations are undone.
   void discard_measurements();
 
  private:
-  [[nodiscard]] bool admit_update(const proto::Operation::Update& update, bool is_in_action);
+  [[nodiscard]] bool admit_update(const proto::Operation::Update& update, bool shares_allowance);
   [[nodiscard]] bool admit_move(const proto::Operation::MoveItem& move);
   [[nodiscard]] bool admit_link(const proto::Operation::Link& link);
   [[nodiscard]] bool admit_sending(const proto::Operation::SendMessage& send) const;

@@ -266,7 +266,7 @@ void Transaction::record_result(const proto::ActionResult& result,
 }
 
 void Transaction::apply_operation(proto::Operation operation) {
-  if (!growth_guard_.admit_operation(operation, record_.action_sequence() != 0))
+  if (!growth_guard_.admit_operation(operation, record_))
     throw Refusal{proto::RESULT_LIMIT_EXCEEDED, growth_guard_.describe_limit(operation)};
   apply_admitted_operation(std::move(operation));
 }

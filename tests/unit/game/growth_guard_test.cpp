@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "game/actions/loans.h"
 #include "game/actions/messages.h"
 #include "protocol/peer.pb.h"
@@ -152,12 +150,23 @@ TEST_F(GrowthGuardTest, FullShardKeepsFailedCallsAndTimers) {
   EXPECT_EQ(save_state(chest), RESULT_OK);
 }
 
-// Expected to fail: a known issue of README.md.
-TEST_F(GrowthGuardTest, KnownDefectSmallChangesOutsideActionsGrowAFullShard) {
+TEST_F(GrowthGuardTest, SmallChangesOfATimerShareOneAllowanceInAFullShard) {
   restrictions_.set_is_state_full(true);
-  ASSERT_EQ(set_name_size(chest, 1'000), RESULT_OK);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(set_name_size(chest, 2'000), RESULT_LIMIT_EXCEEDED),
-                          "set_name_size");
+  const auto run_timer = [&](std::size_t field_byte_count, bool sets_timer) {
+    proto::ServerState state;
+    state.add_fields()->mutable_value()->set_text(std::string(field_byte_count, 'x'));
+    if (sets_timer) state.mutable_script()->add_timers()->set_name(std::string(60, 'x'));
+    return attempt_rule([&](Transaction& transaction) {
+      transaction.get_record().set_handler("on_timer('grow')");
+      transaction.set_state(chest, state);
+    });
+  };
+  EXPECT_EQ(run_timer(1'000, /*sets_timer=*/false), RESULT_OK);
+  EXPECT_EQ(run_timer(2'000, /*sets_timer=*/false), RESULT_LIMIT_EXCEEDED);
+  EXPECT_EQ(run_timer(1'000, /*sets_timer=*/true), RESULT_OK)
+      << "for a timer that sets itself again";
+  EXPECT_EQ(run_timer(10, /*sets_timer=*/true), RESULT_OK);
+  EXPECT_EQ(run_timer(1'000, /*sets_timer=*/true), RESULT_OK);
 }
 
 TEST_F(GrowthGuardTest, RestrictedSendersCanSendOnlyStaffCommands) {
