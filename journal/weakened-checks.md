@@ -20,7 +20,7 @@ Five are strict again, three are partly restored, and six are unchanged.
 | V8 | Slow steps on levels | Strict again | Only a wall, a steep slope, a ceiling or a building near the step excuses it. Every version of the level counts. |
 | V9 | The split of a crowd | Still weaker | An unsplit crowd of over 150 players, up to half the mean per node, once that mean exceeds 300. `partitioning.md` states that threshold, and P22 does not. |
 | V10 | Entering an event's area | Strict again | Nothing. The tolerance is 50 ms again. |
-| V11 | Takeovers in `starvation_test.cpp` | Still weaker | One takeover for a heartbeat timeout per run, and holds that grow less than threefold. |
+| V11 | Takeovers in `starvation_test.cpp` | Strict again | Nothing. No heartbeat timeout passes, and each hold is three times the previous one. |
 | V12 | An action during an interrupted `apply` | Still weaker | Actions that time out until a second `apply`. The test still detects an overwritten write. |
 | V13 | Light bots in five scenarios | Still weaker | Falling ticks and undecodable rows in nine tenths of the clients. The new `packed_venue.toml` and `teleporting_crowds.toml` use them too. |
 | V14 | The speed allowance across leaders | Partly restored | A new term alone restores nothing. But `repeated_slot_count` sums over all partitions: if N partitions repeat k slots, every object regains (N − 1) × k steps, and five steps are the whole allowance. |

@@ -13,6 +13,12 @@ so it keeps its growing timeouts. The CPU time protects a starved node. With 1 s
 **Limit.** An endless loop that allocates can't be told from long work: it has the same samples as work that ends one step
 after any timeout. Builds with a sanitizer have no jemalloc, and detect nothing.
 
+No timeouts can fix that. Either some owner may spend over 5 s in one call, and a hang of that owner delays input by as long; or none may, and a
+legal call of 6 s passes from node to node for good, which `ActionAboveTheBusyTimeoutFinishesOnALaterOwner` forbids. A lasting outage is the worse
+of the two. Ending the series when a successor has saved other players' actions does not separate the cases, since it saves them before the resent
+long action too. A fingerprint of the call would not either, because three hangs of one bug have the same.
+`LongWorkTest.KnownDefectThirdNodeInAnAllocatingLoopExceedsFiveSeconds` shows the wait.
+
 **Tests.** `reproductions/fixed/nodes/third_hung_node_exceeds_5_s.js`, `net/spin_detector`.
 
 **Cost.** None on the stepping thread.

@@ -24,6 +24,9 @@ class Coordinator {
                        Duration cpu_wait = {}) {
     detector_.handle_activity(session, activity, cpu_wait);
   }
+  void set_slow_receivers(std::span<const SessionId> sessions) {
+    detector_.set_slow_receivers(sessions, authority_.get_metadata());
+  }
   void handle_disconnect(SessionId session);
   void handle_record_proposed(SessionId session) { detector_.handle_record_proposed(session); }
   // Call it for every applied record.

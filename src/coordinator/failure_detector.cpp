@@ -19,6 +19,11 @@ constexpr Duration measurement_duration = 5s;
 constexpr int progress_timeout_step_count = 30;
 // The nodes of one machine starve together. No successor can count as starved within this time.
 constexpr Duration joint_starvation_duration = 900ms;
+// After this time, the lateness of a replaced node has no sample from before its takeover.
+constexpr Duration recovery_duration = 3s;
+// A slow link shows about a second after the start of a grant.
+constexpr Duration slow_grant_timeout = 2s;
+constexpr Duration slow_link_retention = 60s;
 
 }  // namespace
 
@@ -71,6 +76,32 @@ void FailureDetector::handle_activity(SessionId session, proto::BusyNotice::Acti
   health->activity = activity;
   health->starvation.record_cpu_wait(running_time_, cpu_wait);
   if (activity == proto::BusyNotice::ACTIVITY_RECEIVING) health->last_poll_time = running_time_;
+}
+
+// If every node is slow, a takeover would only send the objects again.
+void FailureDetector::set_slow_receivers(std::span<const SessionId> sessions,
+                                         const ShardMetadata& metadata) {
+  std::erase_if(slow_link_times_, [&](const auto& entry) {
+    return running_time_ - entry.second > slow_link_retention;
+  });
+  for (auto& [id, health] : sessions_) {
+    if (std::ranges::count(sessions, id) == 0) {
+      health.slow_grant_start_time.reset();
+      continue;
+    }
+    health.slow_grant_start_time = health.slow_grant_start_time.value_or(running_time_);
+    slow_link_times_[metadata.sessions.at(id).node_name()] = running_time_;
+  }
+  for (auto& [id, health] : sessions_) {
+    if (health.failure ||
+        running_time_ - health.slow_grant_start_time.value_or(running_time_) < slow_grant_timeout ||
+        !has_fast_receiver(metadata)) {
+      continue;
+    }
+    spdlog::warn("session {} timed out: its grants wait for a slow link, and another node's don't",
+                 to_number(id));
+    health.failure = proto::Takeover::REASON_TIMEOUT;
+  }
 }
 
 void FailureDetector::handle_disconnect(SessionId session) {
@@ -173,15 +204,20 @@ Duration FailureDetector::check_timeouts(const ShardMetadata& metadata) {
 
 void FailureDetector::check_starvation(const ShardMetadata& metadata,
                                        const std::function<bool(SessionId)>& has_work) {
+  const auto is_waiting = [&](const auto& entry) {
+    return entry.second.starvation.has_recent_wait(running_time_) && has_work(entry.first);
+  };
+  if (std::ranges::none_of(sessions_, is_waiting)) unstarved_time_ = running_time_;
   for (auto& [id, health] : sessions_) {
     if (health.failure || !health.starvation.is_starved(running_time_) || !has_work(id) ||
-        !admit_starvation_takeover()) {
+        !admit_starvation_takeover(metadata)) {
       continue;
     }
     spdlog::warn("session {} timed out: its node waits for a CPU, and another node does not",
                  to_number(id));
     health.failure = proto::Takeover::REASON_TIMEOUT;
     starved_node_names_.insert(metadata.sessions.at(id).node_name());
+    hold_node_names_.insert(metadata.sessions.at(id).node_name());
   }
 }
 
@@ -248,6 +284,14 @@ bool FailureDetector::is_only_failing_node(SessionId session, const ShardMetadat
          std::ranges::count_if(std::views::keys(sessions_), has_timed_out) == 1;
 }
 
+bool FailureDetector::has_fast_receiver(const ShardMetadata& metadata) const {
+  return std::ranges::any_of(sessions_, [&](const auto& entry) {
+    const SessionHealth& health = entry.second;
+    return !health.failure && health.is_ready() && !health.is_draining() &&
+           !slow_link_times_.contains(metadata.sessions.at(entry.first).node_name());
+  });
+}
+
 // A heartbeat without round_trip_tail_us comes from a node that has too few samples of its
 // lateness.
 bool FailureDetector::has_unstarved_node() const {
@@ -259,13 +303,28 @@ bool FailureDetector::has_unstarved_node() const {
   });
 }
 
-bool FailureDetector::admit_starvation_takeover() {
+// Nodes that stay late without their work show that the work was not the cause.
+bool FailureDetector::are_replaced_nodes_late(const ShardMetadata& metadata) const {
+  return std::ranges::all_of(hold_node_names_, [&](const std::string& name) {
+    return std::ranges::any_of(sessions_, [&](const auto& entry) {
+      const SessionHealth& health = entry.second;
+      return metadata.sessions.at(entry.first).node_name() == name && health.follows_starvation &&
+             health.heartbeat && !health.failure &&
+             1us * health.heartbeat->lateness_us() > max_successor_lateness;
+    });
+  });
+}
+
+bool FailureDetector::admit_starvation_takeover(const ShardMetadata& metadata) {
   if (!has_unstarved_node()) return false;
   if (starvation_backoff_.is_holding(running_time_)) {
+    if (running_time_ - starvation_time_ >= recovery_duration && are_replaced_nodes_late(metadata))
+      starvation_time_ = running_time_;
     return running_time_ - starvation_time_ < joint_starvation_duration;
   }
   starvation_time_ = running_time_;
-  starvation_backoff_.start_hold(running_time_, starvation_backoff_.get_next_hold(running_time_));
+  hold_node_names_.clear();
+  starvation_backoff_.start_hold(running_time_, starvation_backoff_.get_next_hold(unstarved_time_));
   return true;
 }
 

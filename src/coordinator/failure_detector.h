@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "authority/apply/authority.h"
@@ -31,6 +32,7 @@ struct SessionHealth {
   Instant last_poll_time;  // The node's stepping thread was last known to be between calls.
   Instant last_progress_time;
   Instant receive_start_time;  // The start of the activities for which its link is at fault.
+  std::optional<Instant> slow_grant_start_time;  // Set while its grants wait for a slow link.
   std::size_t unapplied_record_count = 0;
   WindowedMaximum heartbeat_gap{15s};
   WindowedMaximum recent_stall{1s};  // By how much a heartbeat gap exceeded the interval.
@@ -61,6 +63,8 @@ class FailureDetector {
   // An activity replaces a heartbeat, but the progress timeout still applies.
   void handle_activity(SessionId session, proto::BusyNotice::Activity activity,
                        Duration cpu_wait = {});
+  // `sessions` are those whose grants now wait for a slow link.
+  void set_slow_receivers(std::span<const SessionId> sessions, const ShardMetadata& metadata);
   void handle_disconnect(SessionId session);
   void handle_record_proposed(SessionId session);
   void handle_record_applied(SessionId session);
@@ -91,9 +95,12 @@ class FailureDetector {
   [[nodiscard]] Duration get_busy_timeout(int previous_timeout_count) const;
   [[nodiscard]] bool are_all_sessions_receiving() const;
   [[nodiscard]] bool is_only_failing_node(SessionId session, const ShardMetadata& metadata) const;
+  // Returns whether a node that could take a partition has had no slow link recently.
+  [[nodiscard]] bool has_fast_receiver(const ShardMetadata& metadata) const;
   [[nodiscard]] bool has_unstarved_node() const;
+  [[nodiscard]] bool are_replaced_nodes_late(const ShardMetadata& metadata) const;
   // Returns whether a starved node may be replaced now, and starts the backoff if so.
-  [[nodiscard]] bool admit_starvation_takeover();
+  [[nodiscard]] bool admit_starvation_takeover(const ShardMetadata& metadata);
 
   CoordinatorOptions options_;
   Instant last_advance_time_;
@@ -108,9 +115,13 @@ class FailureDetector {
   std::optional<std::string> timed_out_node_name_;
   std::vector<SessionId> heartbeat_senders_;  // Since advance_time.
   Backoff starvation_backoff_ = make_starvation_backoff();
-  // The time of the takeover that started its latest hold.
+  // The time of the latest takeover that started a hold, or was exempt from one.
   Instant starvation_time_;
-  std::set<std::string> starved_node_names_;  // Replaced, and without a new session yet.
+  // When no node with work last waited for a CPU. The next hold shrinks only until then.
+  Instant unstarved_time_;
+  std::set<std::string> hold_node_names_;           // Replaced since the start of the latest hold.
+  std::map<std::string, Instant> slow_link_times_;  // By node: when its grants last waited.
+  std::set<std::string> starved_node_names_;        // Replaced, and without a new session yet.
 };
 
 }  // namespace nimbara::coordinator

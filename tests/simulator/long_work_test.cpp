@@ -151,6 +151,16 @@ TEST_F(LongWorkTest, SuccessorOnASlowLinkReceivesItsWholeGrant) {
   EXPECT_EQ(count_new_sessions(), 0U);
 }
 
+// A successor needs over 15 s. The first may be replaced, since the other is not known to be slow.
+TEST_F(LongWorkTest, InputsDoNotWaitBehindTheGrantsOfTwoSlowSuccessors) {
+  enlarge_containers(16'000);
+  start_city();
+  limit_node_downlinks(60'000);
+  city_->find_owner(alice_)->kill();
+  for (int payment_count = 0; payment_count < 20; ++payment_count) EXPECT_LT(measure_payment(), 5s);
+  EXPECT_LE(count_new_sessions(), 1U);
+}
+
 // The successor needs about 8 s for its grant, and the characters have the highest ids.
 TEST_F(LongWorkTest, PlayersOfALargeTakeoverDoNotWaitForItsOtherObjects) {
   enlarge_containers(16'000);

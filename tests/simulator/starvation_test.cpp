@@ -1,6 +1,4 @@
 // A server that gets too little CPU time for its work gives its role to a peer that gets enough.
-#include <cmath>
-
 #include "tests/simulator/scripted_city.h"
 #include "tests/support/log_capture.h"
 
@@ -135,6 +133,21 @@ TEST_P(StarvationTest, TwoNodesOfOneMachineAreReplaced) {
   expect_recovery_within_five_seconds();
 }
 
+// Each replaced node stays starved, so the work is not the cause.
+TEST_P(StarvationTest, SuccessiveNodesAreEachReplacedWithinFiveSeconds) {
+  for (int count = 0; count < 2; ++count) city_.add_node();
+  city_.cluster.run_for(6s);
+  for (int count = 0; count < 4; ++count) {
+    SimulatedHost* owner = city_.find_owner(alice_);
+    starve_node(*owner);
+    city_.wait_until(
+        fmt::format("takeover {}", count),
+        [&] { return city_.find_owner(alice_) != owner && city_.find_owner(alice_) != nullptr; },
+        4'800ms);
+  }
+  EXPECT_LT(measure_longest_wait_s(5s), 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(, StarvationTest,
                          testing::Values(Starvation{"five_percent", 0.05, 900ms},
                                          Starvation{"one_percent", 0.01, 2'500ms},
@@ -177,33 +190,23 @@ TEST_P(CommonStarvationTest, TakeoversBecomeRareIfTheStarvationFollowsThePlayer)
 
   // During a handoff two nodes are starved, and are replaced together.
   std::vector<std::vector<Instant>> replacements;
-  int silent_node_count = 0;
   const auto& log = city_.get_log(ShardId{});
   for (const proto::DumpEntry& entry : log.get_dump()) {
     if (!entry.record().has_takeover()) continue;
     const Instant time = log.get_save_time(LogIndex{entry.index()});
     if (time < start_time) continue;
-    // A random stall may exceed the heartbeat timeout, to which no hold applies. The record has the
-    // same reason in both cases.
-    if (!capture.contains_text(fmt::format("session {} timed out: its node waits for a CPU",
-                                           entry.record().takeover().session()))) {
-      ++silent_node_count;
-      continue;
-    }
     if (replacements.empty() || time - replacements.back().front() > 1s)
       replacements.emplace_back();
     replacements.back().push_back(time);
     EXPECT_LE(replacements.back().size(), 2);
   }
-  EXPECT_LE(silent_node_count, 1);
-  EXPECT_FALSE(capture.contains_text("its node is busy"));
+  EXPECT_FALSE(capture.contains_text("timed out: last heartbeat"));
   ASSERT_GE(replacements.size(), 3);
   double hold_s = 2;
   for (std::size_t index = 1; index < replacements.size(); ++index) {
     const double gap_s = to_seconds(replacements[index].front() - replacements[index - 1].front());
     EXPECT_GE(gap_s, hold_s - 0.05);  // The two saves may have different latencies.
-    // The next hold is three times as long, halved for each 20 s since the end of this one.
-    hold_s *= 3 * std::exp2(-std::max(gap_s - hold_s, 0.0) / 20);
+    hold_s *= 3;
   }
 }
 

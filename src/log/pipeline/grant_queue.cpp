@@ -51,7 +51,7 @@ void GrantQueue::add_missing_roots(const proto::Attach& attach, const RecentGran
   }
 }
 
-std::string GrantQueue::take_chunk() {
+std::string GrantQueue::take_chunk(GrantWindow& window, Instant now) {
   PendingGrant& grant = grants_.front();
   constexpr std::size_t typical_chunk_root_count = 2'048;
   prefetch_with_data(
@@ -60,8 +60,9 @@ std::string GrantQueue::take_chunk() {
   std::string encoding;
   std::size_t byte_count = 0;
   const auto has_objects = [&] { return !unsent_ids_.empty() || !grant.roots.empty(); };
+  const std::size_t max_byte_count = std::min(chunk_byte_count, window.get_size());
   // The node adopts nothing until a chunk ends with a group, so the second half starts none.
-  while (has_objects() && byte_count < chunk_byte_count / (unsent_ids_.empty() ? 2 : 1)) {
+  while (has_objects() && byte_count < max_byte_count / (unsent_ids_.empty() ? 2 : 1)) {
     if (unsent_ids_.empty()) start_group(grant);
     encoder_.encode_object(store_.get(unsent_ids_.front()), Access::owner, encoding);
     unsent_ids_.pop_front();
@@ -88,6 +89,7 @@ std::string GrantQueue::take_chunk() {
     header.mutable_advanced_roots()->Assign(advanced_roots_.begin(), advanced_roots_.end());
     advanced_roots_.clear();
   }
+  header.set_receipt_number(window.record_chunk(byte_count, now));
   return chunk.take_envelope(proto::FromReplica::kGrantFieldNumber, header);
 }
 

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "log/peers/message_encoding.h"
+#include "log/pipeline/grant_window.h"
 #include "log/pipeline/recent_grants.h"
 #include "objects/object_store.h"
 
@@ -22,8 +23,9 @@ class GrantQueue {
                          LogIndex index);
 
   [[nodiscard]] bool is_empty() const { return grants_.empty(); }
-  // Returns the next serialized FromReplica. It ends with the object that reaches chunk_byte_count.
-  [[nodiscard]] std::string take_chunk();
+  // Returns the next serialized FromReplica, and records it in `window`. It ends with the object
+  // that reaches chunk_byte_count or the window's size.
+  [[nodiscard]] std::string take_chunk(GrantWindow& window, Instant now);
 
  private:
   struct PendingGrant {

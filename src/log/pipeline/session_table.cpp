@@ -63,6 +63,7 @@ void SessionTable::handle_applied(const proto::Record& record, const ApplyResult
     const auto entry = connections_.extract(session);
     attachment_changes_.push_back(session);
     grant_queues_.erase(entry.key());
+    grant_windows_.erase(entry.key());
     unreported_sequences_.erase(entry.key());
     send_session_closed(
         entry.mapped(), entry.key(), describe_closure(record, result),
@@ -75,6 +76,13 @@ void SessionTable::handle_applied(const proto::Record& record, const ApplyResult
   if (result.has_map_changed) broadcast_map();
   if (result.has_definition_changed) broadcast_definition();
   queue_grants(result);
+}
+
+void SessionTable::handle_grant_receipt(SessionId session, std::uint64_t receipt_number,
+                                        Duration round_trip) {
+  const auto window = grant_windows_.find(session);
+  if (window != grant_windows_.end())
+    window->second.record_receipt(receipt_number, round_trip, environment_.get_time());
 }
 
 Instant SessionTable::poll(Instant now) {
@@ -128,12 +136,20 @@ Sequence SessionTable::take_unreported_sequence(SessionId session) {
   return entry == unreported_sequences_.end() ? Sequence{} : std::exchange(entry->second, {});
 }
 
-std::vector<SessionId> SessionTable::collect_sending_sessions(Environment& environment) {
+std::vector<SessionId> SessionTable::collect_sending_sessions() {
   std::vector<SessionId> sessions;
   for (const auto& [session, connection] : connections_) {
-    const std::size_t byte_count = environment.get_partial_byte_count(connection);
+    const std::size_t byte_count = environment_.get_partial_byte_count(connection);
     if (std::exchange(partial_byte_counts_[connection], byte_count) != byte_count && byte_count > 0)
       sessions.push_back(session);
+  }
+  return sessions;
+}
+
+std::vector<SessionId> SessionTable::collect_slow_receivers() const {
+  std::vector<SessionId> sessions;
+  for (const auto& [session, queue] : grant_queues_) {
+    if (grant_windows_.at(session).is_slow()) sessions.push_back(session);
   }
   return sessions;
 }
@@ -247,6 +263,7 @@ void SessionTable::detach_connection(ConnectionId connection) {
     connections_.erase(entry.mapped());
     attachment_changes_.push_back(entry.mapped());
     grant_queues_.erase(entry.mapped());
+    grant_windows_.erase(entry.mapped());
     unreported_sequences_.erase(entry.mapped());
   }
 }
@@ -294,7 +311,9 @@ void SessionTable::queue_grants(const ApplyResult& result) {
     const auto [queue, is_first_grant] = grant_queues_.try_emplace(session, store);
     queue->second.add_roots(std::move(roots), authority_.get_metadata().index,
                             recent_grants_.get_latest_coverage());
-    if (is_first_grant) send_grants(session);
+    if (!is_first_grant) continue;
+    grant_windows_.at(session).start_grant();
+    send_grants(session);
   }
 }
 
@@ -303,8 +322,9 @@ void SessionTable::send_grants(SessionId session) {
   const ConnectionId connection = connections_.at(session);
   GrantQueue& queue = grant_queues_.at(session);
   std::size_t queued_byte_count = peers_.get_queued_byte_count(connection);
-  while (!queue.is_empty() && queued_byte_count < chunk_byte_count / 4) {
-    std::string chunk = queue.take_chunk();
+  GrantWindow& window = grant_windows_[session];
+  while (!queue.is_empty() && queued_byte_count < chunk_byte_count / 4 && !window.is_full()) {
+    std::string chunk = queue.take_chunk(window, environment_.get_time());
     queued_byte_count += chunk.size();
     peers_.send_serialized(connection, std::move(chunk));
   }

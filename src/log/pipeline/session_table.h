@@ -15,13 +15,18 @@ namespace nimbara::shard {
 // writer reach the state machine.
 class SessionTable {
  public:
-  SessionTable(const Authority& authority, const RecentGrants& recent_grants, PeerTable& peers,
-               RecordProposer& proposer)
-      : authority_(authority), recent_grants_(recent_grants), peers_(peers), proposer_(proposer) {}
+  SessionTable(Environment& environment, const Authority& authority,
+               const RecentGrants& recent_grants, PeerTable& peers, RecordProposer& proposer)
+      : environment_(environment),
+        authority_(authority),
+        recent_grants_(recent_grants),
+        peers_(peers),
+        proposer_(proposer) {}
 
   void handle_attach(ConnectionId connection, const proto::Attach& attach);
   void handle_disconnect(ConnectionId connection);
   void handle_applied(const proto::Record& record, const ApplyResult& result);
+  void handle_grant_receipt(SessionId session, std::uint64_t receipt_number, Duration round_trip);
   // Continues the grants that did not fit their connections' queues.
   [[nodiscard]] Instant poll(Instant now);
 
@@ -37,7 +42,9 @@ class SessionTable {
   }
   // Returns the sessions of which more bytes of an incomplete message have arrived since the last
   // call. Their heartbeats are queued behind that message.
-  [[nodiscard]] std::vector<SessionId> collect_sending_sessions(Environment& environment);
+  [[nodiscard]] std::vector<SessionId> collect_sending_sessions();
+  // Returns the sessions whose grants wait for a slow link.
+  [[nodiscard]] std::vector<SessionId> collect_slow_receivers() const;
   // Returns the sessions that have attached since the last call.
   [[nodiscard]] std::vector<SessionId> take_new_attachments() {
     return std::exchange(new_attachments_, {});
@@ -76,6 +83,7 @@ class SessionTable {
   void queue_grants(const ApplyResult& result);
   void send_grants(SessionId session);
 
+  Environment& environment_;
   const Authority& authority_;
   const RecentGrants& recent_grants_;
   PeerTable& peers_;
@@ -85,6 +93,7 @@ class SessionTable {
   std::map<ConnectionId, std::uint64_t> opening_nonces_;
   // The queues of attached sessions; never empty.
   std::map<SessionId, GrantQueue> grant_queues_;
+  std::map<SessionId, GrantWindow> grant_windows_;     // The windows of attached sessions.
   HashMap<SessionId, Sequence> unreported_sequences_;  // The sequences of attached sessions.
   // The byte counts of attached connections.
   HashMap<ConnectionId, std::size_t> partial_byte_counts_;

@@ -15,7 +15,7 @@ LeaderService::LeaderService(Environment& environment, const Authority& authorit
       peers_(peers),
       max_unapplied_byte_count_(options.max_unapplied_byte_count),
       proposer_(environment, log, clock, term),
-      sessions_(authority, grants, peers, proposer_),
+      sessions_(environment, authority, grants, peers, proposer_),
       administration_(authority, peers, proposer_, sessions_),
       waker_(authority, proposer_),
       coordinator_(authority, options.coordinator, environment.get_time()),
@@ -112,6 +112,13 @@ void LeaderService::handle_row_request(const Request& request) {
   administration_.handle_row_request(request.connection, request.message.row_request());
 }
 
+void LeaderService::handle_grant_receipt(const Request& request) {
+  const SessionId session = sessions_.get_session(request.connection);
+  const coordinator::SessionHealth* health = coordinator_.find_health(session);
+  sessions_.handle_grant_receipt(session, request.message.grant_receipt(),
+                                 health != nullptr ? health->get_round_trip() : Duration{});
+}
+
 void LeaderService::handle_message_request(const Request& request) {
   dispatcher_.extend_window(sessions_.get_session(request.connection),
                             ObjectId{request.message.message_request()});
@@ -145,8 +152,9 @@ Instant LeaderService::poll(Instant now) {
   router_.flush_inputs(now);
   lag_monitor_.poll(now);
   if (now >= coordinator_.get_next_poll_time()) {
-    for (const SessionId session : sessions_.collect_sending_sessions(environment_))
+    for (const SessionId session : sessions_.collect_sending_sessions())
       coordinator_.handle_activity(session, proto::BusyNotice::ACTIVITY_SENDING);
+    coordinator_.set_slow_receivers(sessions_.collect_slow_receivers());
   }
   if (std::optional<proto::Record> record = coordinator_.poll(now)) {
     proposer_.propose(std::move(*record));

@@ -35,6 +35,7 @@ class LeaderService {
   void handle_stage_report(const Request& request);
   void handle_proposal(const Request& request);
   void handle_row_request(const Request& request);
+  void handle_grant_receipt(const Request& request);
   void handle_message_request(const Request& request);
   void handle_drain_node(const Request& request);
   // Returns false, and refuses the connection, if too many proposed bytes are unapplied.

@@ -47,6 +47,7 @@ constexpr RequestType request_types[]{
     {kInputs, nodes | gateways, &LeaderService::handle_inputs},
     {kHeartbeat, nodes, &LeaderService::handle_heartbeat},
     {kBusyNotice, nodes, &LeaderService::handle_busy_notice},
+    {kGrantReceipt, nodes, &LeaderService::handle_grant_receipt},
     {kMessageRequest, nodes, &LeaderService::handle_message_request},
     {kAccountRequest, gateways, &LeaderService::handle_account_request, Admission::as_proposal},
     {kGatewayReport, gateways, &LeaderService::handle_gateway_report},

@@ -193,6 +193,10 @@ void SimulationNode::dispatch_message(proto::FromReplica& message) {
   if (!message.has_feed_update()) last_receive_time_ = environment_.get_time();
   if (message.has_feed_update()) {
     shard_->ghost_feed.apply_update(message.feed_update());
+  } else if (message.grant().receipt_number() != 0) {
+    proto::ToReplica receipt;
+    receipt.set_grant_receipt(message.grant().receipt_number());
+    shard_->link.send(receipt);
   } else if (message.has_attached()) {
     handle_attached(message.attached());
   } else if (message.has_session_closed()) {

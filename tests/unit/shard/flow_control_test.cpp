@@ -77,6 +77,7 @@ TEST_F(FlowControlTest, EachObjectOfATakeoverArrivesOnceAlthoughLeadersChangeBet
     for (const proto::FromReplica& reply : take_replies(east)) {
       EXPECT_LE(reply.ByteSizeLong(), max_chunk_byte_count);
       if (!reply.has_grant()) continue;
+      send_text(east, fmt::format("grant_receipt: {}", reply.grant().receipt_number()));
       partial_count += reply.grant().is_partial() ? 1 : 0;
       for (const Object& object : receiver.receive_grant(reply.grant())) {
         adopted_ids.insert(object.id);

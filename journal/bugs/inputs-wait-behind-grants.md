@@ -1,0 +1,14 @@
+# A takeover on slow links made input wait up to 30 s
+
+- **Found by** the model that [bounded the waits under overload](../overload-control.md), and reproduced by an independent model tester of limits.
+- **Symptom.** Two successors at 120 kB/s shared 2 MB of objects. The player waited 30.6 s, with 5 session timeouts.
+- **Cause.** The leader limited only its own queue. The buffers of the kernels and the network took the whole grant, so inputs and heartbeat
+  replies waited behind 8 s of it. When one successor had finished, the other timed out, and its objects were sent again.
+- **Fix.** The node confirms grants, and `GrantWindow` keeps in transit what the node has received in 250 ms plus a round trip. A slow node
+  then answers in time, so the leader replaces it by a rule of its own: after 2 s of waiting grants, and only if another node has not been
+  as slow within a minute.
+- **Rejected.** `TCP_NOTSENT_LOWAT` bounds only the sender's kernel. A fixed window is either too large for 120 kB/s or too small for a
+  round trip of 200 ms.
+- **Tests.** `LongWorkTest.InputsDoNotWaitBehindTheGrantsOfTwoSlowSuccessors`, `fixed/nodes/takeover_on_slow_links_exceeds_5_s.js`.
+- **Cost.** One receipt for each 16 KiB or more of grants. A grant above 128 KiB waits for a round trip after that part. An action on an
+  object that has yet to arrive still waits for it. Peer protocol 5 has `grant_receipt`.
