@@ -12,6 +12,13 @@ namespace {
 constexpr double max_area_ratio = 1.2;
 constexpr double area_margin = 4;
 constexpr Duration planned_share_retention = 60s;
+// The areas follow the cost once a thread exceeds this share of a CPU, and this multiple of the
+// mean.
+constexpr double saturated_cpu_share = 0.85;
+constexpr double max_cost_ratio = 1.1;
+constexpr Duration cost_division_delay = 5s;  // A further thread would have started by then.
+// Below this share for all threads together, no division of the keys can saturate one.
+constexpr double min_retaining_cpu_share = 0.7;
 
 // A thread that waits for a CPU has a low share, so an oversubscribed machine gets no more threads.
 constexpr double growth_cpu_share = 0.7;
@@ -83,6 +90,54 @@ void ThreadAreas::divide_keys(std::vector<std::uint64_t> keys, std::size_t threa
                      : choose_boundary(keys, keys.size() * index / thread_count, tolerance));
   }
   std::ranges::sort(boundaries_);
+}
+
+// A thread's sessions count as equally costly, so it may take several divisions to find the costly.
+bool ThreadAreas::divide_costs(std::span<const AreaCost> costs, Instant now) {
+  double total_share = 0;
+  double max_share = 0;
+  for (const AreaCost& cost : costs) {
+    total_share += cost.cpu_share;
+    if (cost.keys.size() > 1) max_share = std::max(max_share, cost.cpu_share);
+  }
+  if (costs.size() != get_thread_count()) {
+    cost_division_time_ = Instant::max();
+    cost_retention_end_time_ = Instant::min();
+    return false;
+  }
+  const bool is_unequal =
+      max_share > saturated_cpu_share &&
+      max_share * static_cast<double>(costs.size()) > max_cost_ratio * total_share;
+  cost_division_time_ =
+      is_unequal ? std::min(cost_division_time_, now + cost_division_delay) : Instant::max();
+  if (now < cost_division_time_) {
+    if (now >= cost_retention_end_time_) return false;
+    if (total_share > min_retaining_cpu_share)
+      cost_retention_end_time_ = now + planned_share_retention;
+    return true;
+  }
+
+  std::vector<std::pair<std::uint64_t, double>> key_costs;
+  total_share = 0;
+  for (const AreaCost& cost : costs) {
+    for (const std::uint64_t key : cost.keys)
+      key_costs.emplace_back(key, cost.cpu_share / static_cast<double>(cost.keys.size()));
+    if (!cost.keys.empty()) total_share += cost.cpu_share;
+  }
+  std::ranges::sort(key_costs);
+  boundaries_.clear();
+  double lower_share = 0;
+  for (const auto& [key, share] : key_costs) {
+    if (get_thread_count() < costs.size() &&
+        (lower_share + share / 2) * static_cast<double>(costs.size()) >
+            total_share * static_cast<double>(get_thread_count()))
+      boundaries_.push_back(key);
+    lower_share += share;
+  }
+  boundaries_.resize(costs.size() - 1, UINT64_MAX);
+  cost_division_time_ = Instant::max();
+  cost_retention_end_time_ = now + planned_share_retention;
+  return true;
 }
 
 void ThreadCountPlanner::record_load(std::size_t session_count, const ThreadLoad& load,

@@ -2,11 +2,17 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "core/time.h"
 
 namespace nimbara::gateway {
+
+struct AreaCost {
+  std::span<const std::uint64_t> keys;  // Of one thread's sessions.
+  double cpu_share = 0;
+};
 
 // Ranges of the keys of protocol/codec/area_keys.h. Each thread serves one.
 class ThreadAreas {
@@ -17,8 +23,14 @@ class ThreadAreas {
   // that many and none is much larger than a share is or recently was. So clients that leave the
   // gateway and return move no other session.
   void divide_keys(std::vector<std::uint64_t> keys, std::size_t thread_count, Instant now);
+  // Gives each thread an equal share of the CPU time instead, if one stays saturated beside threads
+  // with room. `costs` has one element per thread. Returns true while the load needs those areas,
+  // which divide_keys would undo.
+  [[nodiscard]] bool divide_costs(std::span<const AreaCost> costs, Instant now);
 
  private:
+  Instant cost_division_time_ = Instant::max();  // When, if the load stays as it is.
+  Instant cost_retention_end_time_ = Instant::min();
   std::vector<std::uint64_t> boundaries_;  // The lowest key of each thread but the first.
   double planned_share_ =
       0;  // The highest recent number of keys per thread, in nearly equal areas.

@@ -140,6 +140,10 @@ void ThreadCoordinator::update_states(Instant now) {
 void ThreadCoordinator::divide_areas(Instant now) {
   const auto serving_end = std::ranges::find_if(
       threads_, [](const Thread& thread) { return thread.state != ThreadState::serving; });
+  std::vector<AreaCost> costs;
+  for (const Thread& thread : std::span(threads_.begin(), serving_end))
+    costs.push_back({thread.report.area_keys, thread.report.thread_load.cpu_share});
+  if (areas_.divide_costs(costs, now)) return;
   std::vector<std::uint64_t> keys;
   for (const Thread& thread : threads_)
     keys.insert(keys.end(), thread.report.area_keys.begin(), thread.report.area_keys.end());

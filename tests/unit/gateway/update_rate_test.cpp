@@ -1,6 +1,4 @@
 // While a gateway has spare CPU time, a client on a fast link gets every required update.
-#include <gtest/gtest-spi.h>
-
 #include "tests/unit/gateway/district_fixture.h"
 
 namespace nimbara {
@@ -126,8 +124,9 @@ TEST_F(UpdateRateTest, ThreadStartsWhileTheConfiguredShardIsDown) {
       4);
 }
 
-// A frame costs 8 ms, and only the eight players in the west move.
-TEST_F(UpdateRateTest, KnownDefectBusyThreadMissesStepsBesideAnIdleOne) {
+// Only the eight players in the west move. Their frames need over one CPU, and the others'
+// heartbeats 60% of one.
+TEST_F(UpdateRateTest, BusyThreadSharesItsSessionsWithAnIdleOne) {
   SimulatedHost& gateway = start_gateway(
       {.replica_addresses = {"log:1"}, .max_thread_count = 2, .sessions_per_thread = 8},
       /*is_advertised=*/false);
@@ -136,12 +135,11 @@ TEST_F(UpdateRateTest, KnownDefectBusyThreadMissesStepsBesideAnIdleOne) {
     log_in_at("idle" + std::to_string(index), make_pose(-900, index), 0);
   }
   cluster_.run_for(5s);
-  gateway.send_duration = 8ms;
+  gateway.send_duration = 6'500us;
   cluster_.run_for(20s);
   const Tick first_tick = get_tick();
   cluster_.run_for(5s);
-  const std::size_t missed_count = count_missed_own_steps(players_.front(), first_tick);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missed_count, 0U), "missed_count");
+  EXPECT_EQ(count_missed_own_steps(players_.front(), first_tick), 0U);
 }
 
 }  // namespace
