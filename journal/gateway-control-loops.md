@@ -44,7 +44,7 @@ and returns under 6%.** All clients of a slow gateway left within 650 ms and ove
 is a *contention*: the slow gateways then share departures of 1.25% of the sessions per second, and a gateway admits few planned moves, and none while it is 10 ms above the median.
 Moves on advice are always limited to about 2% of the sessions per second, or 100.
 
-Gateways without `--advertise` get no limits, so they behave as before.
+Gateways without `--advertise` [got the limits later](bugs/unadvertised-gateways-exchange-clients.md).
 
 ## Measurements in the simulator
 

@@ -32,7 +32,7 @@ In the simulator, one of 8 gateways then got each fault below, alone or 4 s afte
 | 20% loss | 0.7 s | 0.9 s | 9 |
 | Power loss together with both neighbors | 8.0 s | 9.4 s | 0 |
 
-So the pacing delays no failover, but under contention a slow gateway keeps up to a fifth of its clients. The cause was not traced; their standbys may be slow too.
+So the pacing delays no failover, but under contention a slow gateway keeps up to a fifth of its clients. [Their standbys were slow too](bugs/slow-standby-keeps-client-on-slow-gateway.md).
 In the last row, some clients lose both connections. A gateway that is cut off just after it has found a new leader keeps its clients for up to 3.2 s.
 
 ## [The feed's copies](feed-overload.md) and [apply's slices](leader-at-full-size.md)

@@ -57,6 +57,7 @@ void GatewayPair::send_message(proto::ToGateway message) {
 
 void GatewayPair::close_connections() {
   is_closed_ = true;
+  close_parallel_dials();
   redundant_.close_connection();
   for (Connection* connection : {&active_, &standby_, &candidate_}) {
     if (*connection) environment_.close((*connection)->get_id());
@@ -66,13 +67,17 @@ void GatewayPair::close_connections() {
 
 bool GatewayPair::owns_connection(ConnectionId connection) const {
   return has_id(active_, connection) || has_id(standby_, connection) ||
-         has_id(candidate_, connection) || redundant_.has_id(connection);
+         has_id(candidate_, connection) || redundant_.has_id(connection) ||
+         std::ranges::count(parallel_dials_, connection, &GatewayConnection::get_id) > 0;
 }
 
 void GatewayPair::handle_connect(ConnectionId connection) {
   if (redundant_.has_id(connection)) redundant_.handle_connect();
   if (standby_ && standby_->get_id() == connection) send_hello(*standby_);
   if (candidate_ && candidate_->get_id() == connection) send_hello(*candidate_);
+  for (GatewayConnection& dial : parallel_dials_) {
+    if (dial.get_id() == connection) send_hello(dial);
+  }
   if (active_ && active_->get_id() == connection) {
     send_hello(*active_);
     if (proof_) activate_connection(*active_);
@@ -81,6 +86,7 @@ void GatewayPair::handle_connect(ConnectionId connection) {
 
 void GatewayPair::handle_message(ConnectionId connection, std::string_view bytes) {
   received_byte_count_ += bytes.size();
+  promote_parallel_dial(connection);
   if (active_ && active_->get_id() == connection) {
     if (active_->accept_original(bytes.size())) handle_active_message(*active_, bytes);
   } else if (active_ && redundant_.has_id(connection)) {
@@ -96,6 +102,7 @@ void GatewayPair::handle_message(ConnectionId connection, std::string_view bytes
 void GatewayPair::handle_disconnect(ConnectionId connection) {
   if (redundant_.has_id(connection)) redundant_.close_connection();
   if (has_id(candidate_, connection)) drop_candidate();
+  std::erase_if(parallel_dials_, [&](const auto& dial) { return dial.get_id() == connection; });
   if (has_id(standby_, connection))
     drop_standby("the connection ended", !get_standby_address().empty());
   if (has_id(active_, connection)) drop_active("the connection ended");
@@ -105,7 +112,8 @@ Instant GatewayPair::poll() {
   const Instant now = environment_.get_time();
   const Instant standby_deadline = check_standby(now);
   const Instant active_deadline = check_active(now);
-  const Instant deadline = std::min({standby_deadline, active_deadline, check_candidate(now)});
+  const Instant deadline = std::min(
+      {standby_deadline, active_deadline, check_parallel_dials(now), check_candidate(now)});
   const bool needs_standby =
       proof_ && !standby_ && chooser_.has_alternative(get_advertised_active_address());
   if (is_closed_ || (active_ && !needs_standby)) return deadline;

@@ -89,6 +89,14 @@ class GatewayPair {
   [[nodiscard]] Duration get_stall_duration(Instant now) const;
   // During a stall, dials the other gateways in turn, each as a trial candidate.
   void start_trial_if_due(Instant now);
+  // While both gateways are silent, dials further ones without awaiting an answer, since more of
+  // them may have failed together. Returns its next deadline.
+  [[nodiscard]] Instant check_parallel_dials(Instant now);
+  // Returns the gateways in turn, except those to which a connection is open.
+  [[nodiscard]] std::optional<std::string> choose_unused_address();
+  // Makes `connection` the trial candidate if it is one of them.
+  void promote_parallel_dial(ConnectionId connection);
+  void close_parallel_dials();
   // Returns whether the trial candidate may replace the standby.
   [[nodiscard]] bool evaluate_trial(const GatewayConnection& candidate,
                                     const proto::FromGateway::Heartbeat& heartbeat);
@@ -101,6 +109,10 @@ class GatewayPair {
   Connection active_;
   Connection standby_;
   Connection candidate_;  // Replaces the standby once it answers.
+  // The first to answer becomes the trial candidate.
+  std::vector<GatewayConnection> parallel_dials_;
+  int parallel_dial_count_ = 0;  // In the present silence.
+  Instant parallel_dial_time_;   // The earliest time of the next one.
   RedundantConnection redundant_{environment_};
   bool is_closed_ = false;
   bool accepts_redirect_ = true;

@@ -18,6 +18,8 @@ constexpr Duration min_trial_stall = 2s;
 constexpr Duration trial_spread = 1'500ms;
 constexpr Duration trial_timeout = 3s;
 constexpr Duration max_trial_interval = 15s;
+constexpr Duration parallel_dial_interval = 400ms;
+constexpr int max_parallel_dial_count = 4;
 
 Duration get_timeout(const GatewayConnection& connection, Duration connect_timeout) {
   return connection.is_authenticated() ? abandon_timeout : connect_timeout;
@@ -111,12 +113,58 @@ void GatewayPair::start_trial_if_due(Instant now) {
   if (now < *next_trial_time_) return;
   const Duration interval = std::min(stall_duration, max_trial_interval);
   next_trial_time_ = now + interval + chooser_.draw_delay(interval / 2);
-  const auto address =
-      chooser_.choose_other_address({active_->get_address(), active_->get_advertised_address(),
-                                     standby_->get_address(), standby_->get_advertised_address()});
+  const auto address = choose_unused_address();
   if (!address) return;
   candidate_.emplace(environment_, *address);
   trial_end_time_ = now + trial_timeout;
+}
+
+// Gateways without the log still send heartbeats, so an outage of the log causes no such dial.
+Instant GatewayPair::check_parallel_dials(Instant now) {
+  if (!active_ || !standby_ || !standby_->is_authenticated() ||
+      now - std::max(active_->get_receive_time(), standby_->get_receive_time()) < min_trial_stall) {
+    close_parallel_dials();
+    parallel_dial_count_ = 0;
+    return Instant::max();
+  }
+  if (!parallel_dials_.empty() && now >= parallel_dial_time_ + trial_timeout)
+    close_parallel_dials();
+  if (parallel_dial_count_ == max_parallel_dial_count ||
+      (candidate_ && candidate_->is_authenticated()))
+    return Instant::max();
+  if (now < parallel_dial_time_) return parallel_dial_time_;
+  const auto address = choose_unused_address();
+  if (!address) return Instant::max();
+  parallel_dials_.emplace_back(environment_, *address);
+  ++parallel_dial_count_;
+  next_trial_time_ = now + min_trial_stall + chooser_.draw_delay(trial_spread);
+  return parallel_dial_time_ = now + parallel_dial_interval;
+}
+
+void GatewayPair::promote_parallel_dial(ConnectionId connection) {
+  const auto dial = std::ranges::find(parallel_dials_, connection, &GatewayConnection::get_id);
+  if (dial == parallel_dials_.end()) return;
+  if (candidate_) environment_.close(candidate_->get_id());
+  candidate_ = std::move(*dial);
+  parallel_dials_.erase(dial);
+  trial_end_time_ = environment_.get_time() + trial_timeout;
+}
+
+std::optional<std::string> GatewayPair::choose_unused_address() {
+  std::vector<std::string> used_addresses;
+  for (const Connection* connection : {&active_, &standby_, &candidate_}) {
+    if (!*connection) continue;
+    used_addresses.push_back((*connection)->get_address());
+    used_addresses.push_back((*connection)->get_advertised_address());
+  }
+  for (const GatewayConnection& dial : parallel_dials_)
+    used_addresses.push_back(dial.get_address());
+  return chooser_.choose_other_address(used_addresses);
+}
+
+void GatewayPair::close_parallel_dials() {
+  for (const GatewayConnection& dial : std::exchange(parallel_dials_, {}))
+    environment_.close(dial.get_id());
 }
 
 bool GatewayPair::evaluate_trial(const GatewayConnection& candidate,

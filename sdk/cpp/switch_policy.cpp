@@ -43,6 +43,8 @@ constexpr Duration delay_margin = 25ms;
 // More clients may overload a standby above this delay, so it must be several times faster.
 constexpr Duration max_healthy_delay = 100ms;
 constexpr int overload_margin_factor = 4;
+// Outlasts the wait for the next turn of a paced departure.
+constexpr Duration slow_standby_avoidance = 30s;
 // The minimum lets a later frame confirm the delay. The spread spares the standby a burst.
 constexpr Duration min_departure_delay = 150ms;
 constexpr Duration departure_spread = 500ms;
@@ -181,12 +183,20 @@ Instant SwitchPolicy::get_suspicion_time(const GatewayConnection& active, Instan
 void SwitchPolicy::plan_departure(const GatewayConnection& active,
                                   const GatewayConnection& standby) {
   const Instant now = standby.get_receive_time();
-  if (standby_.departure || !active.is_slow() || now < departure_time_) return;
+  if (active.is_slow()) standby_search_end_time_ = now + slow_standby_avoidance;
+  if (standby_.departure || now < departure_time_) return;
   const Duration delay = standby.get_max_delay();
   const Duration margin = delay > max_healthy_delay ? overload_margin_factor * delay
                                                     : std::max(delay_margin, 3 * delay / 4);
   const Duration threshold = get_standby_delay(standby) + margin;
-  if (active.get_min_delay() <= threshold) return;
+  if (active.get_min_delay() <= threshold) {
+    // The next advised gateway then replaces a standby that is slow too.
+    if (now < standby_search_end_time_ &&
+        std::min(active.get_min_delay(), standby.get_min_delay()) > delay_margin)
+      chooser_.avoid_gateway(standby.get_advertised_address(), slow_standby_avoidance);
+    return;
+  }
+  if (!active.is_slow()) return;
   standby_.departure = {now + min_departure_delay + chooser_.draw_delay(departure_spread),
                         threshold};
 }

@@ -72,6 +72,7 @@ class SwitchPolicy {
 
   Environment& environment_;
   GatewayChooser& chooser_;
+  Instant standby_search_end_time_;  // Until then, a slow standby of a slow gateway is replaced.
   Duration silence_timeout_;
   Duration poll_interval_{};
   StandbyState standby_;

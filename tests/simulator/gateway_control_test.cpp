@@ -59,6 +59,46 @@ TEST_P(GatewayStealTest, TwentyGatewaysAtEightyPercentLoadDoNotOscillate) {
 
 INSTANTIATE_TEST_SUITE_P(CpuPercent, GatewayStealTest, testing::Values(50, 80));
 
+TEST(GatewayControlTest, GatewaysWithoutAnAdvertisedAddressDoNotOscillate) {
+  PeakCity city({.gateway_count = 10,
+                 .thread_count = 1,
+                 .sessions_per_thread = 32,
+                 .are_gateways_advertised = false});
+  city.calibrate_gateways(0.5);
+  RandomSteal steal(city);
+
+  const PeakCity::Report report = city.run_load(30s, [&] { steal.update_machines(); });
+
+  RecordProperty("switch_counts", testing::PrintToString(report.switch_counts));
+  EXPECT_LE(report.switch_count, city.players.size() * 2 / 5);
+  EXPECT_LE(report.max_latency, 5s);
+}
+
+// Two other gateways are slow, so the departures are paced, and some clients have a slow standby.
+TEST(GatewayControlTest, FaultyGatewayAmongSlowOnesLosesAllOfItsClients) {
+  for (const SlowFault& fault : {SlowFault{.name = "steal", .cpu_share = 0.1},
+                                 SlowFault{.name = "loss", .loss_fraction = 0.2}}) {
+    PeakCity city({.gateway_count = 8, .thread_count = 1, .sessions_per_thread = 46});
+    city.calibrate_gateways(0.3);
+    for (const std::size_t index : {1, 5}) city.gateways[index]->network_delay = {55ms, 65ms};
+    city.run_load(4s);
+    fault.apply_to(*city.gateways[3]);
+    for (int count = 0; count < 18 && city.count_sessions(*city.gateways[3]) > 0; ++count)
+      city.run_load(1s);
+    EXPECT_EQ(city.count_sessions(*city.gateways[3]), 0U) << fault;
+  }
+}
+
+// Some clients lose both connections, and dial further gateways that have failed.
+TEST(GatewayControlTest, FailureOfAdjacentGatewaysDelaysNoMoveByFiveSeconds) {
+  for (const std::size_t failed_count : {3, 5}) {
+    PeakCity city({.gateway_count = 8, .thread_count = 1, .sessions_per_thread = 24});
+    for (std::size_t index = 1; index <= failed_count; ++index)
+      index % 2 == 0 ? city.gateways[index]->pause() : city.gateways[index]->cut_power();
+    EXPECT_LE(to_seconds(city.run_load(12s).max_latency), 5) << failed_count;
+  }
+}
+
 // The faults follow each other within the minute in which a contention would still pace the moves.
 TEST(GatewayControlTest, GatewayThatAloneIsSlowLosesItsClientsWithinThreeSeconds) {
   PeakCity city({.gateway_count = 8});

@@ -32,7 +32,7 @@ PeakCity::PeakCity(const PeakOptions& options)
     : ScriptedCity(options.seed, make_world(options), {},
                    CityOptions{.node_count = options.node_count,
                                .gateway_count = options.gateway_count,
-                               .are_gateways_advertised = true,
+                               .are_gateways_advertised = options.are_gateways_advertised,
                                .max_gateway_thread_count = options.thread_count,
                                .sessions_per_thread = options.sessions_per_thread}),
       options_(options),

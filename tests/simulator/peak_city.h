@@ -11,6 +11,7 @@ struct PeakOptions {
   std::size_t thread_count = 2;          // Of each gateway.
   std::size_t sessions_per_thread = 16;  // With fewer, the first areas would follow the logins.
   std::size_t node_count = 2;
+  bool are_gateways_advertised = true;
 };
 
 // A fifth of the players are in one plaza, and the others spread evenly.

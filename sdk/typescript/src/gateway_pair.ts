@@ -64,6 +64,8 @@ const MIN_TRIAL_STALL = 2000;
 const TRIAL_SPREAD = 1500;
 const TRIAL_TIMEOUT = 3000;
 const MAX_TRIAL_INTERVAL = 15_000;
+const PARALLEL_DIAL_INTERVAL = 400;
+const MAX_PARALLEL_DIAL_COUNT = 4;
 
 // In a hidden tab, Chromium runs a chain of timers only once per minute, and any other timer once
 // per second. A message task ends the chain. `callback` may therefore run after clearTimeout.
@@ -94,6 +96,9 @@ export class GatewayPair implements SocketListener {
   #candidate?: GatewayConnection; // To an advised gateway; it becomes the standby once it answers.
   #nextTrialTime?: number; // Set during a stall.
   #trialEndTime?: number; // Set if the latest candidate is a trial candidate, which needs the log too.
+  readonly #parallelDials = new Set<GatewayConnection>(); // The first to answer becomes the trial candidate.
+  #parallelDialCount = 0; // In the present silence.
+  #parallelDialTime = 0; // The earliest time of the next one.
   #isClosed = false;
   #lastSocketError?: string;
   // Not a secret. The time keeps it unique in a game that seeds Math.random.
@@ -158,6 +163,7 @@ export class GatewayPair implements SocketListener {
     this.#isClosed = true;
     clearTimeout(this.#timer);
     this.#tokens.cancelRenewal();
+    this.#closeParallelDials();
     for (const connection of [this.#active, this.#standby, this.#candidate]) connection?.close();
     this.#active = this.#standby = this.#candidate = undefined;
   }
@@ -170,6 +176,11 @@ export class GatewayPair implements SocketListener {
   }
 
   handleMessage(connection: GatewayConnection, data: unknown): void {
+    if (this.#parallelDials.delete(connection)) {
+      this.#candidate?.close();
+      this.#candidate = connection;
+      this.#trialEndTime = performance.now() + TRIAL_TIMEOUT;
+    }
     try {
       if (connection === this.#active) this.#handleActiveMessage(connection, data);
       else this.#handleStandbyMessage(connection, data);
@@ -190,7 +201,7 @@ export class GatewayPair implements SocketListener {
   /** Dials, pings and switches as is due, and schedules its own next call. */
   checkConnections(): void {
     const now = performance.now();
-    let deadline = Math.min(this.#checkStandby(now), this.#checkActive(now));
+    let deadline = Math.min(this.#checkStandby(now), this.#checkActive(now), this.#checkParallelDials(now));
     this.#checkCandidate(now);
     if (this.#isClosed) return;
     const active = this.#active?.advertisedAddress ?? "";
@@ -364,6 +375,7 @@ export class GatewayPair implements SocketListener {
     if (this.#isRedirected) this.#redials.restartBackoff();
     else this.#chooser.avoidGateway(dropped.advertisedAddress, FAILURE_AVOIDANCE);
     this.#isRedirected = false;
+    if (this.#parallelDials.delete(dropped)) return;
     if (dropped === this.#candidate) {
       this.#candidate = undefined;
       return;
@@ -508,13 +520,44 @@ export class GatewayPair implements SocketListener {
     this.#nextTrialTime ??= now + Math.random() * TRIAL_SPREAD;
     if (now < this.#nextTrialTime) return;
     this.#nextTrialTime = now + Math.min(stallDuration, MAX_TRIAL_INTERVAL) * (1 + Math.random() / 2);
+    this.#candidate = this.#dialUnusedGateway();
+    if (this.#candidate) this.#trialEndTime = now + TRIAL_TIMEOUT;
+  }
+
+  // While both gateways are silent, dials further ones without awaiting an answer, since more of them may have
+  // failed together. Gateways without the log still send heartbeats, so an outage of the log causes no such dial.
+  // Returns its next deadline.
+  #checkParallelDials(now: number): number {
+    const standby = this.#standby;
+    if (!this.#active || !standby?.isAuthenticated || now - Math.max(this.#active.receiveTime, standby.receiveTime) < MIN_TRIAL_STALL) {
+      this.#closeParallelDials();
+      this.#parallelDialCount = 0;
+      return Infinity;
+    }
+    if (now >= this.#parallelDialTime + TRIAL_TIMEOUT) this.#closeParallelDials();
+    if (this.#parallelDialCount === MAX_PARALLEL_DIAL_COUNT || this.#candidate?.isAuthenticated) return Infinity;
+    if (now < this.#parallelDialTime) return this.#parallelDialTime;
+    const dial = this.#dialUnusedGateway();
+    if (!dial) return Infinity;
+    this.#parallelDials.add(dial);
+    ++this.#parallelDialCount;
+    this.#nextTrialTime = now + MIN_TRIAL_STALL + Math.random() * TRIAL_SPREAD;
+    return (this.#parallelDialTime = now + PARALLEL_DIAL_INTERVAL);
+  }
+
+  #closeParallelDials(): void {
+    for (const dial of this.#parallelDials) dial.close();
+    this.#parallelDials.clear();
+  }
+
+  // Dials the gateways in turn, except those to which a connection is open.
+  #dialUnusedGateway(): GatewayConnection | undefined {
+    const connections = [this.#active, this.#standby, this.#candidate, ...this.#parallelDials];
     const address = this.#chooser.chooseOtherAddress([
-      ...[this.#active, this.#standby].flatMap((used) => [used.address, used.advertisedAddress]),
+      ...connections.flatMap((used) => (used ? [used.address, used.advertisedAddress] : [])),
       ...this.#refusedAddresses,
     ]);
-    if (!address) return;
-    this.#candidate = this.#dialGateway(address);
-    if (this.#candidate) this.#trialEndTime = now + TRIAL_TIMEOUT;
+    return address ? this.#dialGateway(address) : undefined;
   }
 
   // Returns whether the trial candidate may replace the standby.

@@ -35,6 +35,7 @@ const REBALANCING_FRACTION = 0.25;
 const DELAY_MARGIN = 25;
 const MAX_HEALTHY_DELAY = 100;
 const OVERLOAD_MARGIN_FACTOR = 4;
+const SLOW_STANDBY_AVOIDANCE = 30_000; // Outlasts the wait for the next turn of a paced departure.
 const MIN_DEPARTURE_DELAY = 150;
 const DEPARTURE_SPREAD = 500;
 const MIN_DEPARTURE_INTERVAL = 2000;
@@ -77,6 +78,7 @@ export class SwitchPolicy {
   #rebalancingTime = 0;
   #departureTime = 0; // No departure is planned earlier.
   #departureInterval = 0;
+  #standbySearchEndTime = 0; // Until then, a slow standby of a slow gateway is replaced.
   #longestGap = 0; // Between recent messages of the active connection.
   #longestGapExpiryTime = 0;
   #sharedFaultEndTime = 0; // Until then, long gaps may not be due to the active gateway.
@@ -193,13 +195,20 @@ export class SwitchPolicy {
 
   #planDeparture(active: GatewayConnection, standby: GatewayConnection): StandbyState["departure"] {
     const now = standby.receiveTime;
-    if (!active.isSlow || now < this.#departureTime) return undefined;
+    if (active.isSlow) this.#standbySearchEndTime = now + SLOW_STANDBY_AVOIDANCE;
+    if (now < this.#departureTime) return undefined;
     const margin =
       standby.maxDelay > MAX_HEALTHY_DELAY
         ? OVERLOAD_MARGIN_FACTOR * standby.maxDelay
         : Math.max(DELAY_MARGIN, 0.75 * standby.maxDelay);
     const threshold = getStandbyDelay(standby) + margin;
-    if (active.minDelay <= threshold) return undefined;
+    if (active.minDelay <= threshold) {
+      // The next advised gateway then replaces a standby that is slow too.
+      if (now < this.#standbySearchEndTime && Math.min(active.minDelay, standby.minDelay) > DELAY_MARGIN)
+        this.#chooser.avoidGateway(standby.advertisedAddress, SLOW_STANDBY_AVOIDANCE);
+      return undefined;
+    }
+    if (!active.isSlow) return undefined;
     return { time: now + MIN_DEPARTURE_DELAY + Math.random() * DEPARTURE_SPREAD, threshold };
   }
 

@@ -61,6 +61,9 @@ void LoadReport::send_report(GatewayContext& context, bool is_leaving) const {
     if (!report.is_unadvertised()) {
       write_loads(report);
       context.load.advisor.write_assignment(report);
+    } else if (context.thread_index == 0 && shard == directory_shard) {
+      report.set_max_thread_delay_us(to_report_microseconds(max_thread_delay_));
+      report.add_loads()->set_session_count(context.load.session_count);
     }
     proto::ToReplica message;
     message.set_gateway_report(report.SerializeAsString());

@@ -64,7 +64,7 @@ void GatewayRegistry::handle_report(ConnectionId connection, const std::string& 
                                      max_gateway_address_byte_count));
   }
   slow_gateways_.record_report(connection, report, now);
-  if (report.is_unadvertised()) return;
+  if (report.is_unadvertised()) return record_unadvertised_load(connection, report, now);
   if (report.is_leaving()) return remove_gateway(report.address(), now);
   // A gateway past the limit still serves the clients that dial it.
   if (gateways_.size() == max_gateway_count && !gateways_.contains(report.address())) return;
@@ -82,9 +82,21 @@ void GatewayRegistry::handle_report(ConnectionId connection, const std::string& 
   gateway.report = std::move(report);
 }
 
+// Only the report of a main thread to shard 0 has a load.
+void GatewayRegistry::record_unadvertised_load(ConnectionId connection,
+                                               const proto::GatewayReport& report, Instant now) {
+  if (report.loads().empty()) return;
+  UnadvertisedGateway& gateway = unadvertised_gateways_[connection];
+  gateway.report_time = now;
+  // Such gateways may have equal names.
+  gateway.load = {std::to_string(to_number(connection)), report.max_thread_delay_us() * 1us};
+  gateway.load.session_count = report.loads(0).session_count();
+}
+
 Instant GatewayRegistry::poll(Instant now) {
   slow_gateways_.compare_gateways(now);
-  if (gateways_.empty()) return Instant::max();
+  const auto is_empty = [&] { return gateways_.empty() && unadvertised_gateways_.empty(); };
+  if (is_empty()) return Instant::max();
   const Instant sample_time = sample_characters(now);
   // Logins wait for the first directory, so it must have the areas.
   if (entries_.empty() && is_sampling()) plan_time_ = std::max(plan_time_, sample_time);
@@ -93,15 +105,21 @@ Instant GatewayRegistry::poll(Instant now) {
   const bool was_paused = now - std::exchange(plan_time_, now + plan_interval) > plan_interval;
   if (was_paused) {
     for (auto& [address, gateway] : gateways_) gateway.report_time = now;
+  } else {
+    std::erase_if(unadvertised_gateways_, [&](const auto& entry) {
+      return now - entry.second.report_time > report_timeout;
+    });
   }
   for (auto entry = gateways_.begin(); entry != gateways_.end();) {
     const auto& [address, gateway] = *entry++;
     if (now - gateway.report_time > report_timeout) remove_gateway(address, now);
   }
   std::erase_if(vacancies_, [&](const auto& entry) { return now >= entry.second.end_time; });
-  if (gateways_.empty()) return Instant::max();
-  assign_districts();
-  assign_areas(now);
+  if (is_empty()) return Instant::max();
+  if (!gateways_.empty()) {
+    assign_districts();
+    assign_areas(now);
+  }
   send_directory(pacer_.plan_limits(collect_loads(), now));
   return plan_time_;
 }
@@ -243,6 +261,7 @@ std::vector<coordinator::GatewayLoad> GatewayRegistry::collect_loads() const {
               : count_misplaced_sessions(load, area->second, district_starts[load.shard()]);
     }
   }
+  for (const auto& [connection, gateway] : unadvertised_gateways_) result.push_back(gateway.load);
   return result;
 }
 
@@ -272,6 +291,11 @@ void GatewayRegistry::send_directory(const proto::MoveLimits& limits) {
     if (!needs_entries && limits_ == former_limits) continue;
     message.set_gateway_directory(needs_entries ? entries_ + limits_ : limits_);
     peers_.send(gateway.connection, message);
+  }
+  message.set_gateway_directory(limits_);
+  for (auto& [connection, gateway] : unadvertised_gateways_) {
+    if (!std::exchange(gateway.has_limits, true) || limits_ != former_limits)
+      peers_.send(connection, message);
   }
 }
 

@@ -36,6 +36,13 @@ class GatewayRegistry {
     bool has_directory = false;
   };
 
+  // It gets only the move limits.
+  struct UnadvertisedGateway {
+    Instant report_time;
+    coordinator::GatewayLoad load;
+    bool has_limits = false;
+  };
+
   // The areas of a gateway that has left. Its clients stay on their standbys meanwhile, so its
   // restart moves no others.
   struct Vacancy {
@@ -48,6 +55,8 @@ class GatewayRegistry {
     double session_count = 0;  // When change_time was last postponed.
   };
 
+  void record_unadvertised_load(ConnectionId connection, const proto::GatewayReport& report,
+                                Instant now);
   [[nodiscard]] bool is_sampling() const;
   // Returns the time of the next call.
   [[nodiscard]] Instant sample_characters(Instant now);
@@ -65,6 +74,7 @@ class GatewayRegistry {
   PeerTable& peers_;
   std::map<std::string, Gateway> gateways_;   // By address.
   std::map<std::string, Vacancy> vacancies_;  // By address.
+  std::map<ConnectionId, UnadvertisedGateway> unadvertised_gateways_;
   // The two parts of the latest GatewayDirectory, each serialized as one.
   std::string entries_;
   std::string limits_;
