@@ -36,4 +36,4 @@ for the actions that a handoff has flushed.
 
 - Each flush takes a tick of the whole partition, so ticks advance several times per slot. Interpolation and prediction must use the frame's slot as time.
 - With the flush always on, the simulator's log at twice its capacity ended at the full clock rate. The probable cause is that a dilated partition stops flushing, which
-  removes the overload. The clock may therefore oscillate on a log that can't afford the flushes; that was not traced.
+  removes the overload. The clock may therefore oscillate on a log that can't afford the flushes; [it did](bugs/notices-slow-the-clock.md).

@@ -1,4 +1,6 @@
 // Each role in turn is offered twice its capacity.
+#include <gtest/gtest-spi.h>
+
 #include <ranges>
 
 #include "tests/simulator/open_loop_load.h"
@@ -73,10 +75,10 @@ class CapacityTest : public testing::TestWithParam<std::uint64_t> {
     return refusal_count;
   }
 
-  // Raises `cost` of all `hosts` until the busiest would need two CPUs for the healthy run's work.
-  // Returns the report of the overload, and sets overloaded_clock_rate_.
-  OpenLoopLoad::Report run_overload(const std::vector<SimulatedHost*>& hosts,
-                                    Duration SimulatedHost::*cost) {
+  // Returns the `cost` of all `hosts` at which the busiest would need `cpu_count` CPUs for the
+  // healthy run's work.
+  Duration calibrate_cost(const std::vector<SimulatedHost*>& hosts, Duration SimulatedHost::*cost,
+                          double cpu_count) {
     constexpr Duration unit_cost = 100ns;
     constexpr Duration calibration_duration = 4s;
     const auto measure_cpu_time = [&](Duration value) {
@@ -99,11 +101,18 @@ class CapacityTest : public testing::TestWithParam<std::uint64_t> {
       utilization =
           to_seconds(measure_cpu_time(value) - base_time) / to_seconds(calibration_duration);
     }
+    return from_seconds(to_seconds(value) * cpu_count / utilization);
+  }
+
+  // Offers `hosts` twice their capacity. Returns the report of the overload, and sets
+  // overloaded_clock_rate_.
+  OpenLoopLoad::Report run_overload(const std::vector<SimulatedHost*>& hosts,
+                                    Duration SimulatedHost::*cost) {
+    const Duration value = calibrate_cost(hosts, cost, /*cpu_count=*/2);
     const Term term = city_.find_leader()->find_process()->get_raft_status().term;
     const SessionId last_session = city_.get_authority().get_metadata().last_session;
 
-    for (SimulatedHost* host : hosts)
-      host->*cost = from_seconds(to_seconds(value) * 2 / utilization);
+    for (SimulatedHost* host : hosts) host->*cost = value;
     const LogIndex start_index = city_.get_log().get_last_index();
     OpenLoopLoad::Report report = load_->run_load(30s, action_interval);
     overloaded_clock_rate_ = measure_clock_rate(start_index);
@@ -124,6 +133,19 @@ class CapacityTest : public testing::TestWithParam<std::uint64_t> {
     return report;
   }
 
+  double measure_fourfold_overload_wait_s(const std::vector<SimulatedHost*>& hosts) {
+    const Duration cost = calibrate_cost(hosts, &SimulatedHost::receive_duration, /*cpu_count=*/4);
+    for (SimulatedHost* host : hosts) host->receive_duration = cost;
+    return load_->run_load(20s, action_interval).longest_wait_s;
+  }
+
+  [[nodiscard]] std::vector<SimulatedHost*> list_replica_hosts() const {
+    std::vector<SimulatedHost*> hosts;
+    hosts.reserve(city_.replicas.size());
+    for (const SimulatedCity::Replica& replica : city_.replicas) hosts.push_back(replica.host);
+    return hosts;
+  }
+
   std::array<ObjectId, 20> characters_{};
   ScriptedCity city_{GetParam(), make_world(), {}};
   std::optional<OpenLoopLoad> load_;
@@ -131,10 +153,7 @@ class CapacityTest : public testing::TestWithParam<std::uint64_t> {
 };
 
 TEST_P(CapacityTest, OverloadedLogSlowsTheClock) {
-  std::vector<SimulatedHost*> hosts;
-  hosts.reserve(city_.replicas.size());
-  for (const SimulatedCity::Replica& replica : city_.replicas) hosts.push_back(replica.host);
-  const auto report = run_overload(hosts, &SimulatedHost::receive_duration);
+  const auto report = run_overload(list_replica_hosts(), &SimulatedHost::receive_duration);
   EXPECT_THAT(report.result_counts, testing::ElementsAre(testing::Key(proto::RESULT_OK)));
   EXPECT_LT(overloaded_clock_rate_, 0.9);
 }
@@ -193,6 +212,17 @@ TEST_P(CapacityTest, PlayerWithinItsFairShareIsNotRefused) {
   }
   EXPECT_EQ(city_.players[1].get_process().find_result(150), proto::RESULT_RATE_LIMITED);
   EXPECT_EQ(count_refusals_above_floor(), 0);
+}
+
+// Both are expected to fail: a known issue of README.md.
+TEST_P(CapacityTest, KnownDefectFourTimesTheLogsCapacityExceedsFiveSeconds) {
+  const double longest_wait_s = measure_fourfold_overload_wait_s(list_replica_hosts());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest_wait_s, 5), "longest_wait_s");
+}
+
+TEST_P(CapacityTest, KnownDefectFourTimesTheGatewaysCapacityExceedsFiveSeconds) {
+  const double longest_wait_s = measure_fourfold_overload_wait_s(city_.gateways);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest_wait_s, 5), "longest_wait_s");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CapacityTest, testing::Values(1, 2, 3));

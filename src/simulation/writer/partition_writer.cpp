@@ -241,6 +241,8 @@ void PartitionWriter::mark_overdue() {
 void PartitionWriter::request_notice() {
   const int batch_count = context_.notice_batch_count / std::max(1, context_.map.partitions_size());
   if (batch_count == 0 || clock_rate_permille_ < 1'000 || !has_unsent_changes()) return;
+  // Further records would lengthen the log's queue until it slows the clock.
+  if (context_.is_log_late()) return;
   flush_time_ = std::min(flush_time_, action_batch_time_ + context_.step_duration / batch_count);
 }
 

@@ -1,6 +1,8 @@
 #include "net/handshake_pool.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+#include <sched.h>
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <future>
@@ -30,6 +32,35 @@ class HandshakePoolTest : public testing::Test {
   SocketPoller poller_{context_.get_executor(), {}};
   HandshakePool pool_{context_.get_executor(), 1};
 };
+
+// Expected to fail: a known issue of README.md. The scheduler's weights decide the ratio, so it
+// depends neither on the CPU's speed nor on other load.
+TEST_F(HandshakePoolTest, KnownDefectHandshakesTakeCpuTimeFromASaturatedLoop) {
+  const auto get_thread_time = [] {
+    timespec time{};
+    ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return std::chrono::seconds{time.tv_sec} + std::chrono::nanoseconds{time.tv_nsec};
+  };
+  constexpr auto loop_time = 400ms;
+  std::atomic<bool> is_loop_busy = true;
+  std::promise<std::chrono::nanoseconds> handshake_time;
+  std::jthread([&] {
+    cpu_set_t cpus{};
+    CPU_SET(::sched_getcpu(), &cpus);
+    EXPECT_EQ(::sched_setaffinity(0, sizeof(cpus), &cpus), 0);  // The pool's thread inherits it.
+    const auto compute_handshakes = [&] {
+      while (is_loop_busy) {
+      }
+      handshake_time.set_value(get_thread_time());
+    };
+    pool_.submit_step({compute_handshakes, [] {}}, /*is_continuation=*/false);
+    while (get_thread_time() < loop_time) {
+    }
+    is_loop_busy = false;
+  }).join();
+  const std::chrono::nanoseconds lost_time = handshake_time.get_future().get();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(lost_time, loop_time / 20), "lost_time");
+}
 
 TEST_F(HandshakePoolTest, RunsContinuationsThenNewestStepsAndSkipsCancelledOnes) {
   std::latch has_started(1);
