@@ -25,6 +25,8 @@ constexpr Duration imbalance_tolerance = report_timeout + 2 * plan_interval;
 // While the sessions grow by this factor per imbalance_tolerance, an imbalance may be only the
 // order of the logins.
 constexpr double max_steady_growth = 1.25;
+// The median delay of two gateways is that of one of them, and no measure of the city's.
+constexpr std::size_t min_paced_gateway_count = 3;
 
 // `message` is a GatewayReport or an entry of a GatewayDirectory.
 AreaStarts read_area_starts(const auto& message) {
@@ -292,6 +294,10 @@ void GatewayRegistry::send_directory(const proto::MoveLimits& limits) {
     message.set_gateway_directory(needs_entries ? entries_ + limits_ : limits_);
     peers_.send(gateway.connection, message);
   }
+  if (gateways_.size() + unadvertised_gateways_.size() < min_paced_gateway_count &&
+      std::ranges::none_of(unadvertised_gateways_,
+                           [](const auto& entry) { return entry.second.has_limits; }))
+    return;
   message.set_gateway_directory(limits_);
   for (auto& [connection, gateway] : unadvertised_gateways_) {
     if (!std::exchange(gateway.has_limits, true) || limits_ != former_limits)
