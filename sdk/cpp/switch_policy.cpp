@@ -68,9 +68,11 @@ Duration choose_switch_delay(const GatewayConnection& active, const GatewayConne
                              bool has_active_failed) {
   const Duration stall = standby.get_receive_time() - active.get_progress_time();
   const Duration backlog = std::min(standby.get_round_trip(), standby.get_max_delay());
-  const Duration delay = std::min(min_switch_delay + standby.get_round_trip() +
-                                      (has_active_failed ? 0 : 3) * standby.get_max_delay(),
-                                  max_switch_delay);
+  // Overload is no log silence. After a failover, the standby's delay is that of the failover.
+  const bool may_be_late = !has_active_failed && active.get_log_silence() < min_failure_silence;
+  const Duration delay = std::min(
+      min_switch_delay + standby.get_round_trip() + (may_be_late ? 3 : 0) * standby.get_max_delay(),
+      max_switch_delay);
   return std::max(delay, std::min({backlog_delay_factor * backlog, max_backlog_delay,
                                    max_backlog_stall - stall}));
 }

@@ -63,7 +63,9 @@ function getStandbyDelay(standby: GatewayConnection): number {
 function chooseSwitchDelay(active: GatewayConnection, standby: GatewayConnection, hasActiveFailed: boolean): number {
   const stall = standby.receiveTime - active.progressTime;
   const backlog = Math.min(standby.roundTrip, standby.maxDelay);
-  const delay = MIN_SWITCH_DELAY + standby.roundTrip + (hasActiveFailed ? 0 : 3 * standby.maxDelay);
+  // Overload is no log silence. After a failover, the standby's delay is that of the failover.
+  const mayBeLate = !hasActiveFailed && active.logSilence < MIN_FAILURE_SILENCE;
+  const delay = MIN_SWITCH_DELAY + standby.roundTrip + (mayBeLate ? 3 * standby.maxDelay : 0);
   const backlogDelay = Math.min(BACKLOG_DELAY_FACTOR * backlog, MAX_BACKLOG_DELAY, MAX_BACKLOG_STALL - stall);
   return Math.max(Math.min(delay, MAX_SWITCH_DELAY), backlogDelay);
 }
