@@ -21,7 +21,7 @@ A marker of a clean shutdown does not help the restarted voter, because an older
 
 | Option | Result |
 |---|---|
-| Skip a silent shard whose district is over 256 m from the search, since no walker or vehicle can come from it | Built. `fixed/handlers/search_omits_teleported_object.js` and `queries_wait_for_stopped_district.js` then get a search without the prop. Reverted. |
+| Skip the shards whose district is over 256 m from the search, since no walker or vehicle can come from them | Built. `fixed/handlers/search_omits_teleported_object.js` and `queries_wait_for_stopped_district.js` then get a search without the prop. Reverted. |
 | Also wait if the silent shard's last known outbox had an entry for the area | By reasoning: in both tests, the teleport follows the last message. |
 | A sender first needs a permit, which the destination saves, and a search waits only for the holders of permits | Not built. It is correct, but moves the wait: a teleport, a respawn or an `apply` in a running district would then wait for a stopped destination before it is confirmed. |
 

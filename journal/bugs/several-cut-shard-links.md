@@ -42,3 +42,18 @@ to 4 transfers instead of none.
 reachability in one shard, across the same cuts.
 
 **Cost.** Such a transfer can interrupt a working link for some seconds.
+
+## An attempt to repair that minimum in 5 s
+
+These are the times of `LocalMinimumTest`, with its one seed.
+
+| Change | Leaders are connected after |
+|---|---|
+| None | 16 s |
+| **The rounds in a minimum follow each other without the interval of 1 s** | 7 s; kept |
+| Also two rounds instead of four, with or without the random delay | Not within 30 s |
+| Also one round, without the random delay | Not within 30 s |
+
+With fewer rounds, the shards probably transfer before the effects of each other's transfers, and the backoff then holds them. That repair takes
+three transfers in a row, of about 2 s each, so the defect stays. No choice of leaders can have a general bound, since some sets of cuts have no
+solution; relaying through followers would, but is a second path for every message between shards.

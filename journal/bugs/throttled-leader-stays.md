@@ -32,3 +32,5 @@
 - **Still open.** A successor that is throttled within the tolerance stays until it ends
   (`KnownDefectSecondThrottledLeaderStaysUntilTheBackoffEnds`). Its followers have exactly the input of
   `LeaderWithSlowLinksIsReplacedOnce`, in which it must stay, so no rule satisfies both tests.
+- **Also rejected, by reasoning.** Letting the leader resign when its backlog grows. That tells the two tests apart, but a real city's
+  backlog grows with every step, so every leader would resign while all links are slow.

@@ -142,7 +142,7 @@ std::optional<std::string> SuccessorSelector::select_successor(
       successor = address;
     }
   }
-  if (!has_candidates()) return select_random_successor(result, now);
+  if (round_counts_.empty()) return select_random_successor(result, now);
   if (!successor) return std::nullopt;
   spdlog::warn(
       "replica {} is connected to {} that this leader is not; requesting a leadership transfer",

@@ -42,8 +42,10 @@ class SuccessorSelector {
   // Call it for each round. Returns the address of the follower that should lead, if any.
   [[nodiscard]] std::optional<std::string> select_successor(
       const ProbeResult& result, const UnreachableReplicas& unreachable_replicas, Instant now);
-  // Returns whether a follower was better in the last round, but must be so in further rounds.
-  [[nodiscard]] bool has_candidates() const { return !round_counts_.empty(); }
+  // Returns whether a transfer follows if further rounds have the result of the last one.
+  [[nodiscard]] bool needs_confirmation(Instant now) const {
+    return !round_counts_.empty() || (stalled_round_count_ > 0 && !random_backoff_.is_holding(now));
+  }
   void clear_candidates() {
     round_counts_.clear();
     stalled_round_count_ = 0;

@@ -244,6 +244,10 @@ class LocalMinimumTest : public IsolatedShardLeaderTest {
 
 TEST_F(LocalMinimumTest, LeadersLeaveACutLink) { EXPECT_EQ(count_cut_leader_links_after(30s), 0); }
 
+TEST_F(LocalMinimumTest, RepairTakesAtMostTenSeconds) {
+  EXPECT_EQ(count_cut_leader_links_after(10s), 0);
+}
+
 // Expected to fail: a known issue of README.md.
 TEST_F(LocalMinimumTest, KnownDefectRepairExceedsFiveSeconds) {
   const auto link_count = count_cut_leader_links_after(5s);
