@@ -51,6 +51,13 @@ proto::Record make_record(proto::ChangeUser change) {
   return record;
 }
 
+// Returns whether each character that the row lacks has reported.
+bool has_all_reports(const AccountState& state, const CharacterReports& reports) {
+  return std::ranges::all_of(state.characters, [&](ObjectId id) {
+    return find_row_character(state.row, id) != nullptr || reports.contains(id);
+  });
+}
+
 void add_query_entries(const AccountState& state, const CharacterReports& reports,
                        const std::set<ObjectId>& unverified_characters,
                        const proto::ObserveShard& position, proto::CharacterQuery& query) {
@@ -95,8 +102,12 @@ void UserDirectory::propose_change(const std::string& account, proto::Record rec
 
 void UserDirectory::request_completion(const std::string& account, bool may_wake) {
   Job& job = schedule_job(account);
-  job.completion_deadline = environment_.get_time() + completion_timeout;
   job.may_wake |= may_wake;
+  if (may_wake) {
+    job.completion_deadline = environment_.get_time() + completion_timeout;
+  } else {
+    job.awaits_reports = true;
+  }
 }
 
 void UserDirectory::request_verification(const std::string& account) {
@@ -204,7 +215,8 @@ bool UserDirectory::advance_job(const std::string& account, Job& job, proto::Cha
   const bool needs_query =
       !job.unverified_characters.empty() ||
       std::ranges::any_of(state.row.characters(), is_unsettled) ||
-      (!state.is_row_complete() && (!job.commands.empty() || now < job.completion_deadline));
+      (!state.is_row_complete() && (!job.commands.empty() || now < job.completion_deadline ||
+                                    (job.awaits_reports && !has_all_reports(state, job.reports))));
   if (job.queried_version != state.row.version()) {
     job.queried_version = state.row.version();
     job.query_time = now;
@@ -238,11 +250,7 @@ std::optional<proto::Record> UserDirectory::complete_account(const std::string& 
         {}, account, /*creation_id=*/0, *authority_.get_metadata().definition, get_wall_time_us());
     return record;
   }
-  const auto is_known = [&](ObjectId id) {
-    return find_row_character(state.row, id) != nullptr || job.reports.contains(id);
-  };
-  if (state.is_row_complete() || !std::ranges::all_of(state.characters, is_known))
-    return std::nullopt;
+  if (state.is_row_complete() || !has_all_reports(state, job.reports)) return std::nullopt;
   const proto::UserRow row = complete_row(state, job.reports, get_wall_time_us());
   const auto needs_copy = [&](const Character& character) {
     return character.saved_version() < row.version();

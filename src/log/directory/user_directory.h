@@ -24,7 +24,8 @@ class UserDirectory {
   // `record` is a ClaimKey or a ChangeUser of `account`, which is not changing.
   void propose_change(const std::string& account, proto::Record record);
   // Starts to add the characters that the account's row lacks. Repeat it until the row is complete.
-  // Without `may_wake`, it saves no row whose characters would need new copies.
+  // Without `may_wake`, one call suffices however long a district is down, and it saves no row
+  // whose characters would need new copies.
   void request_completion(const std::string& account, bool may_wake);
   // Queries the characters of the account's row, although they have reported its version.
   void request_verification(const std::string& account);
@@ -53,6 +54,7 @@ class UserDirectory {
     std::set<ObjectId> unverified_characters;
     bool is_changing = false;
     bool may_wake = false;
+    bool awaits_reports = false;  // Of the characters that the row lacks, without a deadline.
     Instant completion_deadline;  // The row's completion is abandoned at this time.
     Instant query_time;
     Duration query_interval{};

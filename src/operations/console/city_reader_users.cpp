@@ -12,6 +12,27 @@
 namespace nimbara::console {
 namespace {
 
+// Until a user has a row, its first character has its access.
+void copy_first_access(const history::CityState& city, ObjectId character,
+                       proto::ControllerState& state) {
+  const AuthorityState& directory = city.get_shards().front().authority.get_state();
+  const std::optional<std::string> name = find_account_name(directory, character);
+  if (!name) return;
+  const AccountState account = read_account(directory, *name);
+  if (account.row.revision() != 0 || account.characters.empty()) return;
+  const ObjectId first = account.characters.front();
+  const std::optional<ShardId> shard = city.locate_object(first);
+  if (first == character || !shard) return;
+  const Object& object = city.get_shards()[to_number(*shard)].authority.get_store().get(first);
+  proto::UserCopy copy;
+  *copy.mutable_access() = game::get_controller_state(*object.data).access();
+  copy.set_deletion_wall_time_us(state.user().deletion_wall_time_us());
+  write_user_copy(copy, state);
+}
+
+}  // namespace
+namespace {
+
 bool matches_choice(const UserCharacter& character, CharacterChoice choice) {
   if (choice == CharacterChoice::online) return character.is_online;
   return character.is_deleted == (choice == CharacterChoice::deleted);
@@ -90,10 +111,12 @@ proto::Object CityReader::add_user_state(proto::Object object) const {
   if (object.data().kind() != proto::KIND_PLAYER_CHARACTER) return object;
   service_->read_present_state([&](const history::CityState& city) {
     if (city.get_shards().empty()) return;
+    const AuthorityState& directory = city.get_shards().front().authority.get_state();
+    const ObjectId id{object.id()};
+    proto::ControllerState state = game::get_controller_state(object.data());
+    copy_first_access(city, id, state);
     object.mutable_data()->set_controller_state(
-        read_current_state(city.get_shards().front().authority.get_state(), ObjectId{object.id()},
-                           game::get_controller_state(object.data()))
-            .SerializeAsString());
+        read_current_state(directory, id, std::move(state)).SerializeAsString());
   });
   return object;
 }

@@ -18,6 +18,8 @@ async function tryLogin(account, options) {
 expectEqual("the login of a service's account", await tryLogin("tool"), "token_rejected");
 expectEqual("the status of the erased account", (await cluster.callApi("object?object=erased")).status, 404);
 expectEqual("whether invited is allowlisted", (await cluster.requireApi("object?object=invited")).is_allowlisted, true);
+const [, unplayedId] = await listIds("banned_unplayed");
+expectEqual("the ban of a character without a row or a copy", (await cluster.requireApi(`object?object=id:${unplayedId}`)).ban?.reason, "cheating");
 for (const account of ["banned", "banned_unplayed", "banned_single", "pending_ban"]) {
   for (const character of (await listIds(account)).toReversed())
     expectEqual(`the login of ${account}'s character ${character}`, await tryLogin(account, { character }), "banned");
