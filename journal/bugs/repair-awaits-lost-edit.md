@@ -1,7 +1,7 @@
 # A player waited for an edit that a forced recovery had lost
 
 - **Found by** an independent model tester of the level edits, and then by reading that fix.
-- **Symptom.** After `restore --from-replicas`, a player could not move, or run a script action, until the next `apply`.
+- **Symptom.** After `restore --from-replicas`, a player could not move, or finish a key claim, until the next `apply`.
 - **Cause.** An object that leaves shard 0 names the version of the level and of the scripts that it needs. If shard 0
   loses that edit before any shard has copied it, the version never arrives.
 - **Failed attempt.** The first fix cleared the level's version in each root. It missed the versions of scripts, in

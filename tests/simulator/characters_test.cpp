@@ -158,13 +158,16 @@ TEST(LastCharacterTest, DeletionWaitsUntilTheRemainingCharacterHasSavedItsUndele
     const Object& character = city.get_leader_state(find_shard(id)).get_store().get(id);
     return game::get_controller_state(*character.data).user().deletion_wall_time_us() != 0;
   };
-  const ShardId stopped_shard = find_shard(second);
+  const ShardId blocked_shard = find_shard(second);
   const ShardId first_shard = find_shard(first);
-  ASSERT_THAT(stopped_shard,
+  ASSERT_THAT(blocked_shard,
               testing::Not(testing::AnyOf(ShardId{}, first_shard, find_shard(staff.character))));
   ASSERT_TRUE(is_deleted(second));
-  for (const SimulatedCity::Replica& replica : city.replicas) {
-    if (replica.shard == stopped_shard) replica.host->kill();
+  for (const SimulatedCity::Replica& source : city.replicas) {
+    for (const SimulatedCity::Replica& destination : city.replicas) {
+      if (source.shard == ShardId{} && destination.shard == blocked_shard)
+        city.cluster.get_network().block(*source.host, *destination.host);
+    }
   }
   staff.host->post([&] {
     staff.host->get_process<Client>()->send_action(
@@ -178,9 +181,7 @@ TEST(LastCharacterTest, DeletionWaitsUntilTheRemainingCharacterHasSavedItsUndele
 
   const Object& character = city.get_leader_state(first_shard).get_store().get(first);
   EXPECT_EQ(game::get_controller_state(*character.data).user().deletion_wall_time_us(), 0);
-  for (const SimulatedCity::Replica& replica : city.replicas) {
-    if (replica.shard == stopped_shard) replica.host->restart();
-  }
+  city.cluster.get_network().heal();
   city.wait_for_end(deletion);
   EXPECT_TRUE(is_deleted(first));
   EXPECT_FALSE(is_deleted(second));

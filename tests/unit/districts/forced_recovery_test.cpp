@@ -572,10 +572,19 @@ TEST_F(ForcedRecoveryTest, RepairRevivesNoObjectThatAnotherShardHasDeleted) {
 TEST_F(ForcedRecoveryTest, RepairDeliversAPaymentThatFollowedItsTargetsDeparture) {
   lose_records(1, [&] {
     expect_payment_to_arrive(late_west_, early_east_);
-    travel_to_shard(early_east_, 3);
-    cluster.run_for(1s);
-    stop_shard(3);
+    // The second payment is delayed once shard 0 has chosen its route.
+    observe_record = [&](const Authority&, const proto::Record&, const ApplyResult& result) {
+      if (!result.forwarded_messages.empty()) block_shard_dials(0, 1);
+    };
     send_goods("remit", late_west_, early_east_);
+    cluster.run_for(200ms);
+    observe_record = nullptr;
+    travel_to_shard(early_east_, 3);
+    stop_shard(3);
+    cluster.get_network().heal();
+    wait_until([&] {
+      return find_authority(1)->get_metadata().transfers.get_last_imported_sequence({}) == 2;
+    });
   });
   restart_shard(3);
   cluster.run_for(3s);
@@ -604,7 +613,8 @@ TEST_F(ForcedRecoveryTest, PlayerAwaitsNoLostEditAfterARepair) {
 
   restore_shards(repair_cut(snapshots).states);
 
-  expect_payment_to_arrive(late_west_, late_east_);
+  claim_plate(late_west_, west_item_);
+  EXPECT_EQ(find_object(west_item_)->data->unique_key(), "plate");
 }
 
 TEST_F(ForcedRecoveryTest, ReturnAppliesOnlyIfItsTransferHasSurvived) {

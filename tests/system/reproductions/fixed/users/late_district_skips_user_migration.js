@@ -11,7 +11,6 @@ fs.rmSync(cluster.directory, { recursive: true });
 await requireCommand("restore", "tests/system/compatibility/fixtures/users-without-rows.backup", cluster.directory, "--replicas", cluster.replicas,
   "--gateways", cluster.gateways, "--without-erasures");
 cluster.startProcesses([...cluster.commandLines.keys()].filter((name) => !lateNames.includes(name)));
-await cluster.waitForVoters(0, 3);
 await sleep(10_000);
 cluster.startProcesses(lateNames);
 await cluster.waitForVoters(1, 3);
