@@ -88,6 +88,11 @@ std::string GrantQueue::take_chunk(GrantWindow& window, Instant now) {
     std::ranges::sort(advanced_roots_);
     header.mutable_advanced_roots()->Assign(advanced_roots_.begin(), advanced_roots_.end());
     advanced_roots_.clear();
+    for (const auto& [root, duration_us] : std::exchange(postponements_us_, {})) {
+      proto::Grant::Postponement& postponement = *header.add_unsaved_postponements();
+      postponement.set_root(root);
+      postponement.set_duration_us(duration_us);
+    }
   }
   header.set_receipt_number(window.record_chunk(byte_count, now));
   return chunk.take_envelope(proto::FromReplica::kGrantFieldNumber, header);
@@ -117,6 +122,10 @@ void GrantQueue::start_group(PendingGrant& grant) {
     started_roots_.insert(member);
     if (grant.coverage.advanced_roots.contains(member))
       advanced_roots_.push_back(to_number(member));
+    if (const auto entry = grant.coverage.unsaved_postponements_us.find(member);
+        entry != grant.coverage.unsaved_postponements_us.end()) {
+      postponements_us_[to_number(member)] = entry->second;
+    }
     unsent_ids_.push_back(member);
     std::ranges::copy(store_.collect_contents(member), std::back_inserter(unsent_ids_));
   }

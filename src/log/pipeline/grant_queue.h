@@ -42,10 +42,12 @@ class GrantQueue {
   const ObjectStore& store_;
   ObjectEncoder encoder_;
   std::deque<PendingGrant> grants_;
-  std::deque<ObjectId> unsent_ids_;            // The remainder of the current group.
-  proto::Grant group_position_;                // Its `index` and `last_root`.
-  bool is_continuation_ = false;               // The previous chunk ended within it.
-  std::vector<std::uint64_t> advanced_roots_;  // Since the last chunk that was not partial.
+  std::deque<ObjectId> unsent_ids_;  // The remainder of the current group.
+  proto::Grant group_position_;      // Its `index` and `last_root`.
+  bool is_continuation_ = false;     // The previous chunk ended within it.
+  // Both since the last chunk that was not partial.
+  std::vector<std::uint64_t> advanced_roots_;
+  std::map<std::uint64_t, std::int64_t> postponements_us_;
   // Members of started groups that are still among the roots of the first grant. The node may have
   // changed their links, so the store no longer identifies them.
   HashSet<ObjectId> started_roots_;

@@ -15,6 +15,7 @@ constexpr std::uint64_t max_tracked_lag_slot_count = 16;
 // and a later BATCH_EARLY_STEP as slot 1.
 void StepTracker::record_earlier_steps(const StepHistory& history) {
   sessions_.clear();
+  postponements_us_.clear();
   proto::ShardState state;
   history.save_steps(state);
   auto& records = *state.mutable_latest_steps();
@@ -38,6 +39,9 @@ void StepTracker::record_batch(SessionId session, const proto::BatchHeader& head
     steps.early_tick = Tick{header.tick()};
   } else if (header.type() == proto::BATCH_STEP) {
     partitions[PartitionId{header.partition()}] = {.slot = header.slot()};
+    postponements_us_.erase(PartitionId{header.partition()});
+    if (header.unsaved_postponement_us() > 0)
+      postponements_us_[PartitionId{header.partition()}] = header.unsaved_postponement_us();
     std::erase_if(partitions, [&](const auto& entry) {
       return std::max(entry.second.slot, entry.second.early_slot) + max_tracked_lag_slot_count <
              header.slot();
@@ -54,10 +58,14 @@ void StepTracker::record_grant(SessionId session, LogIndex index, std::span<cons
   granted_roots.erase(granted_roots.begin(), granted_roots.lower_bound(current_slot));
   std::ranges::copy(
       roots, std::back_inserter(granted_roots[std::max(coverage.covered_slot, current_slot)]));
-  if (coverage.covered_slot == 0) return;
+  if (coverage.covered_slot == 0 && coverage.unsaved_postponements_us.empty()) return;
   Coverage& own_coverage = grant_coverages[index] = {coverage.covered_slot};
   for (const ObjectId id : roots) {
     if (coverage.advanced_roots.contains(id)) own_coverage.advanced_roots.insert(id);
+    if (const auto entry = coverage.unsaved_postponements_us.find(id);
+        entry != coverage.unsaved_postponements_us.end()) {
+      own_coverage.unsaved_postponements_us.insert(*entry);
+    }
   }
 }
 
@@ -70,6 +78,19 @@ const StepTracker::Coverage* StepTracker::find_coverage(SessionId session, LogIn
 
 StepTracker::Coverage StepTracker::take_coverage(SessionId session, const ApplyResult& result,
                                                  std::uint64_t current_slot) {
+  Coverage coverage = take_steps(session, result, current_slot);
+  if (postponements_us_.empty()) return coverage;
+  for (std::size_t index = 0; index < result.granted_roots.size(); ++index) {
+    if (const auto entry = postponements_us_.find(result.former_partitions[index]);
+        entry != postponements_us_.end())
+      coverage.unsaved_postponements_us[result.granted_roots[index]] = entry->second;
+  }
+  for (const PartitionId partition : result.former_partitions) postponements_us_.erase(partition);
+  return coverage;
+}
+
+StepTracker::Coverage StepTracker::take_steps(SessionId session, const ApplyResult& result,
+                                              std::uint64_t current_slot) {
   const auto entry = sessions_.extract(session);
   if (!entry) return {};
   auto& [partitions, granted_roots, grant_coverages] = entry.mapped();

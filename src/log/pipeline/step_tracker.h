@@ -1,4 +1,5 @@
-// The steps that each session's roots have taken, so that a takeover adds none.
+// The steps that each session's roots have taken, so that a takeover adds none, also not to the
+// clock of their game timers.
 #pragma once
 
 #include <map>
@@ -15,6 +16,7 @@ class StepTracker {
   struct Coverage {
     std::uint64_t covered_slot = 0;
     HashSet<ObjectId> advanced_roots;
+    HashMap<ObjectId, std::int64_t> unsaved_postponements_us;
   };
 
   explicit StepTracker(const ObjectStore& store) : store_(store) {}
@@ -44,8 +46,14 @@ class StepTracker {
     std::map<LogIndex, Coverage> grant_coverages;
   };
 
+  [[nodiscard]] Coverage take_steps(SessionId session, const ApplyResult& result,
+                                    std::uint64_t current_slot);
+
   const ObjectStore& store_;
   std::map<SessionId, SessionSteps> sessions_;
+  // The latest BatchHeader.unsaved_postponement_us, unless 0. It outlasts a takeover without a
+  // successor.
+  std::map<PartitionId, std::int64_t> postponements_us_;
 };
 
 }  // namespace nimbara::shard

@@ -154,7 +154,7 @@ int set_timer(lua_State* state, Invocation& invocation) {
       delay_us + (timer.is_wall_time()
                       ? to_microseconds(invocation.get_host().get_wall_time().time_since_epoch())
                       : transaction.get_world_time_us()));
-  if (timer.is_wall_time()) timer.set_max_remaining_us(delay_us);
+  timer.set_max_remaining_us(delay_us);
 
   const Object root = invocation.read_root(1);
   proto::ScriptState script_state = get_script_state(root);

@@ -30,7 +30,12 @@ std::uint64_t get_required_version(const proto::ServerState& state) {
 void add_timer(proto::ScriptState& state, Timer timer) {
   erase_timer(state, timer.name(), timer.key());
   *state.add_timers() = std::move(timer);
-  game::require_within_limit(game::count_bytes(state.timers()) <= max_timer_byte_count,
+  // The limit omits the field that only a takeover reads.
+  auto counted_timers = state.timers();
+  for (Timer& counted : counted_timers) {
+    if (!counted.is_wall_time()) counted.clear_max_remaining_us();
+  }
+  game::require_within_limit(game::count_bytes(counted_timers) <= max_timer_byte_count,
                              "the timers of an object exceed the limit of {} bytes",
                              max_timer_byte_count);
 }

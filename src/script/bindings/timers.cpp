@@ -32,7 +32,7 @@ std::optional<Timer> make_next_timer(Timer timer, std::int64_t due_time_us, std:
     time_us += interval_us - (((time_us - due_time_us) % interval_us) + interval_us) % interval_us;
   }
   timer.set_due_time_us(time_us);
-  if (timer.is_wall_time()) timer.set_max_remaining_us(time_us - now_us);
+  timer.set_max_remaining_us(time_us - now_us);
   timer.set_error_count(failed_definition_version ? timer.error_count() + 1 : 0);
   timer.set_failed_definition_version(failed_definition_version.value_or(0));
   return timer;

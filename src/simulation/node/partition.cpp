@@ -70,8 +70,9 @@ void Partition::handle_scripts() {
   }
 }
 
-void Partition::adopt_objects(std::vector<Object> objects, Slot covered_slot, MoveTable& moves,
-                              std::span<const std::uint64_t> advanced_roots) {
+void Partition::adopt_objects(std::vector<Object> objects, const proto::Grant& grant,
+                              MoveTable& moves) {
+  const Slot covered_slot{grant.covered_slot()};
   if (store_.get_object_count() == 0) {
     scheduler_.prepare_first_step(context_.environment.get_time(), covered_slot);
   }
@@ -90,10 +91,14 @@ void Partition::adopt_objects(std::vector<Object> objects, Slot covered_slot, Mo
   for (const ObjectId id : root_ids) {
     const Object& root = store_.get(id);
     if (game::get_kind(root) == proto::KIND_PLAYER_CHARACTER) inputs_.adopt_character(root);
-    const bool is_advanced = std::ranges::binary_search(advanced_roots, to_number(id));
+    const bool is_advanced = std::ranges::binary_search(grant.advanced_roots(), to_number(id));
     movement_.adopt_root(root, is_advanced ? advanced_slot : skipped_slot, is_advanced);
     planner_.adopt_root(root);
     refresh_scripts(root, CreationGate::Cause::adoption);
+    for (const auto& postponement : std::ranges::equal_range(
+             grant.unsaved_postponements(), to_number(id), {}, &proto::Grant::Postponement::root)) {
+      scripts_.get_timers().recover_postponement(root, 1us * postponement.duration_us());
+    }
     scripts_.examine_wake(root);
     scripts_.adopt_root(id);
     script_costs_.update_cost(id);
@@ -332,11 +337,13 @@ void Partition::step_early() {
 void Partition::finish_step() {
   const Instant start_time = context_.environment.get_time();
   const Slot previous_slot = scheduler_.get_covered_slot();
+  const std::uint32_t previous_rate_permille = scheduler_.get_clock_rate_permille();
   is_shedding_handlers_ = scripts_.has_due_handlers();
   scheduler_.finish_step(start_time, context_.get_current_slot(),
                          window_.get_slot_count_per_step() > 1);
   inputs_.discount_stall(context_.get_start_time(scheduler_.get_covered_slot()) -
-                         context_.get_start_time(previous_slot));
+                             context_.get_start_time(previous_slot),
+                         previous_rate_permille);
   std::vector<ObjectId> idle_ids =
       inputs_.expire_characters([&](const Object& root) { return movement_.is_suspended(root); });
   refresh_changed_roots();
@@ -355,6 +362,8 @@ void Partition::finish_step() {
   }
   movement_.step_all(previous_slot, slot);
   writer_.set_clock_rate(scheduler_.get_clock_rate_permille());
+  writer_.get_batch().mutable_header()->set_unsaved_postponement_us(
+      to_microseconds(scripts_.get_timers().get_unsaved_postponement()));
   window_.record_step(writer_.send_batch(proto::BATCH_STEP, slot), start_time);
   scripts_.get_presence().record_zone_changes();
   scheduler_.record_step_cost(context_.environment.get_time() - start_time + handler_cost);

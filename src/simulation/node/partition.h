@@ -35,8 +35,7 @@ class Partition {
   // Call it after a reload.
   void handle_scripts();
   // `objects` are whole groups with their contents, holders first. Takes their `moves`.
-  void adopt_objects(std::vector<Object> objects, Slot covered_slot, MoveTable& moves,
-                     std::span<const std::uint64_t> advanced_roots = {});
+  void adopt_objects(std::vector<Object> objects, const proto::Grant& grant, MoveTable& moves);
   // Both return false if they concern no character of this partition.
   bool handle_input(proto::Input& input);
   bool handle_target_reply(const proto::TargetReply& reply);

@@ -216,9 +216,7 @@ void Session::handle_grant(const proto::Grant& grant) {
   }
   ghost_feed_.flush_subscriptions(now);
   for (auto& [id, objects] : objects_by_partition) {
-    ensure_partition(id).adopt_objects(
-        std::move(objects), Slot{grant.covered_slot()}, arriving_moves_,
-        {grant.advanced_roots().data(), static_cast<std::size_t>(grant.advanced_roots_size())});
+    ensure_partition(id).adopt_objects(std::move(objects), grant, arriving_moves_);
   }
   if (grants_.is_incomplete()) return;
   for (auto& [id, move] : std::exchange(arriving_moves_, {})) handle_input(move);

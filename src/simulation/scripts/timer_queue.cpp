@@ -25,7 +25,7 @@ void TimerQueue::refresh_root(ObjectId id, const proto::ScriptState& state, Dura
     Entry entry{timer.name(), timer.key(), timer.is_wall_time(), timer.due_time_us(),
                 timer.due_time_us() - (timer.is_wall_time() ? 0 : skipped_us_)};
     if (!entry.is_wall_time) entry.arrival_time_us = to_microseconds(world_time);
-    if (timer.has_max_remaining_us())
+    if (timer.is_wall_time() && timer.has_max_remaining_us())
       entry.deadline_us = to_microseconds(now.time_since_epoch()) + timer.max_remaining_us();
     for (const Entry& previous : previous_entries) {
       if (previous.saved_time_us == entry.saved_time_us && previous.name == entry.name &&
@@ -59,6 +59,19 @@ void TimerQueue::postpone_game_timers(Duration duration) {
       shift_game_timer(id, entry,
                        -std::clamp<std::int64_t>(*arrival_time_us - start_time_us, 0, duration_us));
     }
+  }
+}
+
+void TimerQueue::postpone_since_save(ObjectId id, const proto::ScriptState& state,
+                                     Duration max_duration, Duration world_time) {
+  for (int index = 0; index < state.timers_size(); ++index) {
+    const script::Timer& timer = state.timers(index);
+    if (timer.is_wall_time()) continue;
+    const std::int64_t save_time_us =
+        timer.has_max_remaining_us() ? timer.due_time_us() - timer.max_remaining_us() : 0;
+    shift_game_timer(id, entries_.at(id)[index],
+                     std::clamp<std::int64_t>(to_microseconds(world_time) - save_time_us, 0,
+                                              to_microseconds(max_duration)));
   }
 }
 
@@ -154,6 +167,10 @@ bool TimerQueue::apply_adjustments(ObjectId id, proto::ScriptState& state) const
     has_changed = has_changed || get_due_time_us(entry) != entry.saved_time_us;
     script::Timer& timer = *state.mutable_timers(index);
     timer.set_due_time_us(get_due_time_us(entry));
+    if (!entry.is_wall_time) {
+      timer.set_max_remaining_us(get_remaining_us(entry));
+      continue;
+    }
     const std::int64_t remaining_us = std::max<std::int64_t>(get_remaining_us(entry), 0);
     if (remaining_us <
         std::min(timer.max_remaining_us(), timer.due_time_us() - wall_clock_.time_us)) {

@@ -1,7 +1,8 @@
 // An index of the timers that are saved in a partition's roots.
 //
 // A game timer is saved with a world time. The slots that the partition skips postpone it, which is
-// saved later: an overloaded partition has no time to rewrite every timer in every step.
+// saved later: an overloaded partition has no time to rewrite every timer in every step. After a
+// takeover, the log tells the next owner how much may be unsaved.
 //
 // A wall timer is due at its wall time, or when its max_remaining_us have elapsed on the monotonic
 // clock, whichever is first. A wall clock that is set back therefore delays none.
@@ -32,6 +33,10 @@ class TimerQueue {
   // The skipped time starts at the world time of the latest advance. A timer that came later is
   // postponed only by the rest.
   void postpone_game_timers(Duration duration);
+  // Postpones each game timer of the root by the time since it was saved, up to `max_duration`.
+  // `state` is that of its latest refresh_root.
+  void postpone_since_save(ObjectId id, const proto::ScriptState& state, Duration max_duration,
+                           Duration world_time);
   // A new leader may set the world clock back, to `world_time`. Game timers then keep their
   // remaining steps. The partition's covered slot has decreased by `slot_regression`, which may be
   // 0.

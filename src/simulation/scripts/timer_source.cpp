@@ -82,7 +82,7 @@ void TimerSource::finish_step(Duration skipped_time) {
   unsaved_skipped_time_ += skipped_time;
   if (postponed_ids_.empty() && unsaved_skipped_time_ >= max_unsaved_postponement) {
     postponed_ids_ = timers_.collect_game_timer_roots();
-    unsaved_skipped_time_ = {};
+    earlier_skipped_time_ = std::exchange(unsaved_skipped_time_, {});
   }
   for (std::size_t byte_count = 0;
        !postponed_ids_.empty() && byte_count < max_step_timer_byte_count;
@@ -92,6 +92,19 @@ void TimerSource::finish_step(Duration skipped_time) {
     byte_count += root->data->server_state().size();
     save_timers(root->id);
   }
+}
+
+Duration TimerSource::get_unsaved_postponement() const {
+  const Duration time =
+      unsaved_skipped_time_ + (postponed_ids_.empty() ? Duration{} : earlier_skipped_time_);
+  return time < max_unsaved_postponement ? Duration{} : time;
+}
+
+void TimerSource::recover_postponement(const Object& root, Duration postponement) {
+  if (!timers_.has_timers(root.id)) return;
+  timers_.postpone_since_save(root.id, script::get_script_state(root), postponement,
+                              context_.get_world_time());
+  unsaved_skipped_time_ = std::max(unsaved_skipped_time_, postponement);
 }
 
 void TimerSource::save_timers(ObjectId id) {

@@ -21,6 +21,10 @@ class TimerSource final : public HandlerSource {
     timers_.follow_clock(context_.get_world_time(), slot_regression);
   }
   void finish_step(Duration skipped_time);
+  // Returns the most skipped time that a saved timer lacks, or 0 if that is negligible.
+  [[nodiscard]] Duration get_unsaved_postponement() const;
+  // Call it after the adoption of a root whose failed partition had that unsaved postponement.
+  void recover_postponement(const Object& root, Duration postponement);
   // Call it before the handoff of a root.
   void save_timers(ObjectId id);
 
@@ -29,6 +33,7 @@ class TimerSource final : public HandlerSource {
 
   TimerQueue timers_;
   Duration unsaved_skipped_time_{};      // Since postponed_ids_ was last filled.
+  Duration earlier_skipped_time_{};      // What their timers lacked by then.
   std::vector<ObjectId> postponed_ids_;  // The roots whose timers are to be saved next.
 };
 

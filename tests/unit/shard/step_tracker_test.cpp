@@ -43,7 +43,8 @@ class StepTrackerTest : public testing::Test {
   }
 
   HashSet<ObjectId> take_advanced_roots(std::uint64_t current_slot) {
-    auto [covered_slot, roots] = tracker_.take_coverage(session, result_, current_slot);
+    auto [covered_slot, roots, postponements_us] =
+        tracker_.take_coverage(session, result_, current_slot);
     EXPECT_EQ(covered_slot, current_slot - 1);
     return roots;
   }

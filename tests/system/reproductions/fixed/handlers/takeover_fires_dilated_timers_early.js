@@ -1,5 +1,6 @@
 // A dilated partition saves the postponement of only 128 KiB of objects per step. After a takeover the other game timers have lost
 // it, and fire after a sixth of their delay in game time. --control omits the node's failure.
+// Takes about 60 s.
 import { Cluster, IS_CONTROL, callAction, expectEqual, sleep, waitUntil } from "../../harness/index.js";
 import { setScriptCost } from "../../harness/dilation.js";
 
@@ -26,3 +27,5 @@ if (!IS_CONTROL) {
 await callAction(client, "ping");
 await sleep(5000);
 expectEqual("the number of timers of 20 s that have fired after about 3 s of game time", harvestCount, 0);
+await setScriptCost(client, client.self.id, 0);
+await waitUntil("every timer has fired", () => harvestCount === 3000, 60_000);
