@@ -11,3 +11,7 @@
 - **Bugs of the fix.** An independent model tester found that `House.001-colonly` no longer matched `House.001`, and that
   a part outside its sibling's box replaced their whole group. `CollisionNamesTest.NumberBeforeTheMarkerNamesItsCopy`
   and `CollisionNamesTest.PartBesideItsSiblingDoesNotReplaceTheirGroup` show both.
+
+**Incomplete at first,** as an independent model tester of the clients showed. The duplicate of `House.001-colonly` is
+`House.001-colonly.001`, which replaced `House.001` again. A marker with its own copy number now selects by position
+(`fixed/game_rules/numbered_collision_copy_misses_its_mesh`).

@@ -9,3 +9,13 @@
 - **A bug of the fix.** An independent model tester found that below a clock rate of 20% every step counted as a stall, so
   no violation was reported. Only an interval that exceeds the previous one counts now, as
   `LevelMovementTest.DilationExcusesNoViolation` shows.
+
+**Incomplete at first,** as an independent model tester of the clients showed.
+
+- A gateway's outage still blamed its players, because their partition stepped normally. A resumed session's first keep-alive now excuses
+  the next second of moves (`fixed/game_rules/gateway_outage_blames_walking_player`). Excusing every pause of the reports was rejected: it
+  would hide a cheat that waits before each jump.
+- The reported clock rate is an average, so a game ran ahead at the start of a dilation, although no step was 250 ms longer than the previous
+  one. The node now adds up that lead (`fixed/game_rules/dilation_blames_walking_player`).
+
+A client that reconnects gets a second without `on_movement_violation`. Its reports are still refused.

@@ -100,8 +100,9 @@ class TargetFinder {
   std::optional<ScopedName> find_target(std::size_t index, const NameMarker& marker) {
     const std::optional<std::size_t> parent_index = nodes_[index].parent_index;
     ScopedName parent = parent_index ? get_scoped_name(nodes_[*parent_index]) : ScopedName{};
-    for (const std::string& stem : marker.target_stems) {
-      // A name such as "House.001-colonly" selects one copy.
+    for (std::string stem : marker.target_stems) {
+      if (!marker.copy_number.empty()) stem = remove_number(stem, '.');
+      // A name such as "House.001-colonly" selects one copy. Its own copies select by position.
       const bool has_number = remove_number(stem, '.') != stem;
       const bool names_parent =
           !stem.empty() && (has_number ? parent.second : remove_number(parent.second, '.')) == stem;

@@ -265,7 +265,7 @@ ObjectId run_rule(Transaction& transaction, const ParsedAction& parsed) {
   } else if (parsed.parties.empty()) {
     run_untargeted_rule(transaction, action);
   } else {
-    require_in_reach(transaction, target);
+    require_in_reach(transaction, get_sight_origin(transaction, transaction.get_actor()), target);
     require_target_kind(action, get_kind(target));
     run_nearby_rule(transaction, action, target);
   }

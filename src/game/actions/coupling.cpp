@@ -124,6 +124,14 @@ bool is_cut_off(const Transaction& transaction, const Object& member, const Obje
          !can_body_pass(*obstacles, steering_root.pose, member.pose.position);
 }
 
+// A line of sight also passes between bars.
+void require_passage(const Transaction& transaction, const Object& body, const Object& carrier) {
+  const ObstacleMap* obstacles = transaction.get_obstacles();
+  require(obstacles == nullptr || !has_level(transaction, body) ||
+              can_pull_body(*obstacles, body.pose, carrier.pose.position),
+          proto::RESULT_OBSTRUCTED);
+}
+
 void free_detached_child(Transaction& transaction, const Object& child,
                          const Object& steering_root) {
   if (child.id == steering_root.id) return;
@@ -150,6 +158,12 @@ Steering find_steering(const ObjectStore& store, const Object& member) {
 Vector3 get_limited_velocity(const Transaction& transaction, const Object& member) {
   return limit_velocity(transaction, find_root(transaction.get_store(), member),
                         member.pose.velocity);
+}
+
+Pose get_sight_origin(const Transaction& transaction, const Object& member) {
+  if (member.data->links().empty()) return member.pose;
+  const Object& root = find_root(transaction.get_store(), member);
+  return is_cut_off(transaction, member, root) ? root.pose : member.pose;
 }
 
 // The reports of the other members move nothing.
@@ -182,6 +196,7 @@ void mount(Transaction& transaction, const Object& vehicle) {
   // The dismount would take the rider through the obstacle.
   require(!is_cut_off(transaction, vehicle, find_root(transaction.get_store(), vehicle)),
           proto::RESULT_OBSTRUCTED);
+  require_passage(transaction, rider, vehicle);
   gather_group(transaction, rider.id, vehicle);  // First, so that the link widens no group.
   couple_objects(transaction, rider, vehicle);
   state.add_riders(to_number(rider.id));
@@ -209,6 +224,7 @@ void grapple(Transaction& transaction, const Object& target) {
   // cycle the target is that root already.
   if (has_level(transaction, actor) && find_parent(store, store.get(target.id)) == nullptr &&
       find_root(store, actor).id != target.id) {
+    require_passage(transaction, store.get(target.id), actor);
     gather_group(transaction, target.id, actor);
   }
   couple_objects(transaction, transaction.get_object(target.id), actor);

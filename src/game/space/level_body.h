@@ -41,5 +41,7 @@ struct BodyStep {
 // Returns whether a body can move straight from `start` to `end` past the instance's level, the
 // buildings and the closed doors.
 [[nodiscard]] bool can_body_pass(const ObstacleMap& obstacles, const Pose& start, Vector3 end);
+// Like can_body_pass, but the body may also jump over a low obstacle.
+[[nodiscard]] bool can_pull_body(const ObstacleMap& obstacles, const Pose& start, Vector3 end);
 
 }  // namespace nimbara::game

@@ -28,7 +28,7 @@ void InputForwarder::forward_inputs(const Object& character, std::uint64_t login
   resend_check_time_ = now + timing.resend_check_interval;
   if (now >= keep_alive_time_) {
     keep_alive_time_ = now + GatewayTiming::keep_alive_interval;
-    writer.add_input().mutable_keep_alive();
+    writer.add_input().mutable_keep_alive()->set_is_resumption(std::exchange(is_resumed_, false));
   }
 }
 

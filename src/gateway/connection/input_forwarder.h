@@ -15,6 +15,8 @@ class InputForwarder {
                  const CharacterLookup& lookup, const TokenClaims& claims);
 
   [[nodiscard]] InputQueue& get_queue() { return queue_; }
+  // The first keep-alive then tells the owner why moves were missing.
+  void mark_resumed() { is_resumed_ = true; }
   [[nodiscard]] Instant get_resend_check_time() const { return resend_check_time_; }
 
   [[nodiscard]] InputWriter make_input_writer(std::uint64_t login_epoch);
@@ -33,6 +35,7 @@ class InputForwarder {
   InputQueue queue_;
   Instant request_time_ = Instant::min();
   Instant keep_alive_time_ = Instant::min();
+  bool is_resumed_ = false;
   Instant resend_check_time_ = Instant::min();
 };
 

@@ -55,6 +55,7 @@ PlayerSession::PlayerSession(GatewayContext& context, PlayerChannel& channel,
   const std::optional<proto::SessionProof>& resumed = get_proof();
   if (!resumed) return;
   frames_.resume_session(activation);
+  inputs_.mark_resumed();
   claim_character();
 }
 

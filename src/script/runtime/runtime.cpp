@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include "game/actions/coupling.h"
 #include "game/actions/doors.h"
 #include "game/actions/health.h"
 #include "game/actions/users.h"
@@ -33,7 +34,8 @@ std::string sanitize_error(std::string text) {
 void require_nearby(const game::Transaction& transaction, ObjectId target_id) {
   const Object target = transaction.get_object(target_id);
   game::require(target.layers != 0, proto::RESULT_UNKNOWN_TARGET);
-  game::require_in_reach(transaction, target);
+  game::require_in_reach(transaction, game::get_sight_origin(transaction, transaction.get_actor()),
+                         target);
 }
 
 }  // namespace

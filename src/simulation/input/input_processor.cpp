@@ -17,8 +17,8 @@ namespace {
 constexpr Duration dormancy_delay = 2s;
 // A login waits this long for a loan, so that its handlers can normally run at once.
 constexpr Duration max_login_deferral = 1s;
-// The allowance of a pose report covers a stall up to this long.
-constexpr Duration max_report_jitter = 250ms;
+// Well below the 250 ms of jitter that the validation of reports allows.
+constexpr Duration max_game_clock_lead = 100ms;
 
 void copy_saved_state(const Object& character, Controller& controller) {
   controller.momentum_mm_per_s = game::get_server_state(*character.data).momentum_mm_per_s();
@@ -114,6 +114,8 @@ bool InputProcessor::handle_input(proto::Input& input) {
   // A login that does not apply must not prolong a lost session.
   if (!input.has_login() || game::is_logged_out(character))
     controller.mark_input(context_.environment.get_time());
+  if (input.keep_alive().is_resumption())
+    controller.excused_move_count = context_.definition.tick_hz();
   if (input.has_move()) {
     accept_move(character, controller, input);
   } else if (input.has_action()) {
@@ -158,9 +160,12 @@ std::vector<ObjectId> InputProcessor::expire_characters(
 }
 
 // As in CharacterMotion::silent_second_count, a stall counts as at most one second.
-void InputProcessor::discount_stall(Duration duration) {
-  // A game follows a clock that stays slow.
-  const bool is_unexpected = duration > std::exchange(step_interval_, duration) + max_report_jitter;
+void InputProcessor::discount_stall(Duration duration, std::uint32_t clock_rate_permille) {
+  const Duration game_duration = duration * clock_rate_permille / 1'000;
+  game_clock_lead_ =
+      std::max(Duration{}, game_clock_lead_ + game_duration - context_.step_duration);
+  const bool is_unexpected = game_clock_lead_ > max_game_clock_lead;
+  if (is_unexpected) game_clock_lead_ = {};
   if (!is_unexpected && duration <= 1s) return;
   const Instant now = context_.environment.get_time();
   for (auto& [id, controller] : controllers_) {

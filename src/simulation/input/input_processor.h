@@ -57,7 +57,8 @@ class InputProcessor {
   [[nodiscard]] std::vector<ObjectId> expire_characters(
       const std::function<bool(const Object& steering_root)>& is_suspended);
   // For a period in which inputs could not arrive.
-  void discount_stall(Duration duration);
+  // Games have followed `clock_rate_permille` during it.
+  void discount_stall(Duration duration, std::uint32_t clock_rate_permille);
 
  private:
   // The next action waits for a party that is in another partition.
@@ -117,7 +118,8 @@ class InputProcessor {
   PartitionWriter& writer_;
   ScriptSystem& scripts_;
   ControllerTable controllers_;
-  Duration step_interval_ = context_.step_duration;  // Between the latest two steps.
+  // How far a game that follows the reported clock rate has got ahead of the steps.
+  Duration game_clock_lead_{};
   ActionScheduler scheduler_;
   std::map<ObjectId, TargetWait> waits_;  // By character.
   ActionWaitTracker wait_tracker_{context_, writer_};

@@ -1,0 +1,9 @@
+# `grapple` and `mount` pulled a prisoner through bars
+
+- **Found by** an independent model tester of the clients.
+- **Symptom.** A visitor grappled a prisoner through bars that were 10 cm apart, and released it outside. A car in reach did the same.
+- **Cause.** Both actions move a body after testing only a ray.
+- **Fix.** On a level the body's core must pass, either straight or at the height of a jump. The straight test alone would refuse a car
+  behind a bench.
+- **Tests.** `fixed/game_rules/pull_passes_cell_bars`.
+- **Cost.** A pull that passes a corner within 10 cm is `OBSTRUCTED`. The checker accepts that refusal only with an obstacle beside the line.

@@ -1,0 +1,8 @@
+# A trailer's rider acted inside a sealed room
+
+- **Found by** an independent model tester of the clients.
+- **Symptom.** A truck towed a trailer along a wall, so that the trailer was inside. Its rider took gold from a safe there.
+- **Cause.** Only the steering root collides with a level, and the line of sight started at the actor.
+- **Fix.** A member that its group has taken through a wall reaches and shoots from the steering root.
+- **Tests.** `fixed/game_rules/trailer_rider_robs_sealed_room`.
+- **Cost.** One test of a segment for each action of a member that is not at its steering root's position.

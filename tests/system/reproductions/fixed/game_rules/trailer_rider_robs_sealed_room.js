@@ -1,0 +1,28 @@
+// On a level, a driver tows a trailer through the wall of a room without a door. The trailer's rider then takes an item from a container
+// in that room, and leaves with it. Both clients are honest. --control has a rider in the truck, which stops at the wall.
+import assert from "node:assert/strict";
+import { IS_CONTROL, callAction, expectEqual, requireOk, waitUntil } from "../../harness/index.js";
+import { makeBox, makePlane, startLevelCity } from "../../harness/levels.js";
+
+const cluster = await startLevelCity({
+  triangles: [...makePlane(0, 0, 200, 200, 0), ...makeBox(30, 11, 0, 40, 20, 4)],
+  tables: `[types.gold]\nkind = "item"\n[placements]
+truck = { type = "vehicle", unique_key = "truck", position_m = [12, 10] }
+trailer = { type = "vehicle", unique_key = "trailer", position_m = [12, 14] }
+safe = { type = "container", unique_key = "safe", position_m = [35, 16], items = [{ type = "gold" }] }`,
+  script: `
+nimbara.define_action("hitch", function() nimbara.couple(nimbara.find_by_key("trailer"), nimbara.find_by_key("truck")) end)
+nimbara.define_action("find_gold", function() return nimbara.find_by_key("safe").items[1] end)`,
+});
+const [driver, rider] = await cluster.connectClients("driver", "rider");
+const [truck, trailer, safe] = await Promise.all(["truck", "trailer", "safe"].map((key) => callAction(driver, "find", key)));
+const gold = await callAction(rider, "find_gold");
+await callAction(driver, "hitch");
+await requireOk(driver.actions.mount(truck));
+await requireOk(rider.actions.mount(IS_CONTROL ? truck : trailer));
+driver.move({ x: 5, y: 0 });
+await waitUntil("the truck is beside the room", () => driver.location.x > 33);
+driver.move({ x: 0, y: 0 });
+await driver.confirmMove();
+assert.ok(driver.location.x < 40);
+expectEqual("the result of take from the container in the sealed room", (await rider.actions.take(safe, gold)).code, "obstructed");
