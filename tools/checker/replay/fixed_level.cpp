@@ -29,6 +29,27 @@ bool FixedLevel::touches_box(const level::Bounds& box) const {
   return has_contact;
 }
 
+std::array<Vector3, 8> FixedLevel::list_core_corners() {
+  std::array<Vector3, 8> corners;
+  for (unsigned index = 0; index < corners.size(); ++index) {
+    corners[index] = {to_quanta((index & 1U) != 0 ? 0.15 : -0.15),
+                      to_quanta((index & 2U) != 0 ? 0.15 : -0.15),
+                      to_quanta((index & 4U) != 0 ? 1.15 : 0.45)};
+  }
+  return corners;
+}
+
+bool FixedLevel::touches_core(Vector3 start, Vector3 end) const {
+  const int sample_count = 1 + static_cast<int>(get_distance(start, end) / to_quanta(0.1));
+  for (int index = 0; index <= sample_count; ++index) {
+    const Vector3 feet = level::interpolate_position(start, end, 1.0 * index / sample_count);
+    level::Bounds box;
+    for (const Vector3 corner : list_core_corners()) box.include_point(feet + corner);
+    if (touches_box(box)) return true;
+  }
+  return false;
+}
+
 bool FixedLevel::obstructs_sight(Vector3 actor, Vector3 target) const {
   return std::ranges::all_of(list_sight_rays(actor, target), [&](const Ray& ray) {
     return mesh->cast_ray(ray.first, ray.second).has_value();

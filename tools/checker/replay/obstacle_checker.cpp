@@ -13,7 +13,8 @@ constexpr Duration max_neighbour_feed_age = 500ms;  // From docs/internals/distr
 
 }  // namespace
 
-Obstruction ObstacleChecker::find_obstruction(ObjectId actor, ObjectId target) const {
+Obstruction ObstacleChecker::find_obstruction(ObjectId actor, ObjectId target,
+                                              bool pulls_body) const {
   const SnapshotLookup find_snapshot = state_.make_snapshot_lookup();
   const InstanceId instance = find_snapshot(actor).details->instance;
   const bool has_level = state_.movement_limits.has_level(instance);
@@ -38,6 +39,16 @@ Obstruction ObstacleChecker::find_obstruction(ObjectId actor, ObjectId target) c
          level->list_sight_rays(find_snapshot(actor).position, line.get_end())) {
       if (!level->mesh->cast_ray(start, end))
         sight = std::min(sight, find_box_obstruction({instance, start, end}));
+    }
+    if (pulls_body && sight == Obstruction::none) {
+      const Vector3 start = find_snapshot(actor).position;
+      const Vector3 end = find_snapshot(target).position;
+      bool is_narrow = level->touches_core(start, end);
+      for (const Vector3 offset : FixedLevel::list_core_corners()) {
+        is_narrow = is_narrow || find_box_obstruction({instance, start + offset, end + offset}) !=
+                                     Obstruction::none;
+      }
+      if (is_narrow) sight = Obstruction::uncertain;
     }
   }
   return std::max(sight, find_box_obstruction(line));

@@ -9,7 +9,9 @@ class ObstacleChecker {
  public:
   explicit ObstacleChecker(ReplayState& state) : state_(state) {}
 
-  [[nodiscard]] Obstruction find_obstruction(ObjectId actor, ObjectId target) const;
+  // With `pulls_body`, an obstacle beside the line makes it uncertain on a level.
+  [[nodiscard]] Obstruction find_obstruction(ObjectId actor, ObjectId target,
+                                             bool pulls_body) const;
   // Returns the step of `partition` that `step_count` others follow, or else its inherited step.
   [[nodiscard]] BatchNumber find_confirmed_step(PartitionId partition,
                                                 std::size_t step_count) const;

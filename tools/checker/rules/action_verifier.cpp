@@ -54,7 +54,8 @@ void ActionVerifier::require_target_in_range(std::initializer_list<proto::Kind> 
           RESULT_OUT_OF_RANGE, "the target is out of range");
   allow_refusal(excess_m > -range_tolerance_m, RESULT_OUT_OF_RANGE);
   if (!radius_m && excess_m <= range_tolerance_m && context.find_obstruction) {
-    const Obstruction obstruction = context.find_obstruction(actor_id, target_id);
+    const Obstruction obstruction =
+        context.find_obstruction(actor_id, target_id, action.has_mount() || action.has_grapple());
     require(obstruction != Obstruction::certain, RESULT_OBSTRUCTED, "an obstacle hides the target");
     allow_refusal(obstruction == Obstruction::uncertain, RESULT_OBSTRUCTED);
   }

@@ -22,7 +22,7 @@ struct RuleContext {
   std::int64_t max_world_time_us = 0;
   // Both are absent if only the target's visibility and distance are judged.
   const OfferStates* offer_states = nullptr;
-  std::function<Obstruction(ObjectId actor, ObjectId target)> find_obstruction;
+  std::function<Obstruction(ObjectId actor, ObjectId target, bool pulls_body)> find_obstruction;
 };
 
 // How much of Ruling::effects a successful action must have.
