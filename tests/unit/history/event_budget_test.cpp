@@ -176,6 +176,17 @@ TEST_F(EventBudgetTest, RefusesACursorOfAHistoryWhoseClockWasAhead) {
   EXPECT_THAT(reader.read_feed({9'000}).entries, SizeIs(1));
 }
 
+// Expected to fail: a former history's cursor 5,000 equals a sequence of this one, and skips an
+// entry.
+TEST_F(EventBudgetTest, KnownDefectAcceptsAFormerCursorThatEqualsANewSequence) {
+  writer.add_sequence_jump(JumpCause::shard_order, 4'999);
+  add_event(flooder, "order");
+  add_event(flooder, "order");
+  writer.commit({});
+
+  EXPECT_THAT(reader.read_feed({5'000}).entries, SizeIs(1));
+}
+
 TEST_F(EventBudgetTest, AFeedPageEndsAtItsSizeAndTheNextContinues) {
   repeat_and_commit(500, [&](int) { add_event(flooder, "sms"); });
   const FeedPage page = reader.read_feed({.max_text_byte_count = 1'200});
