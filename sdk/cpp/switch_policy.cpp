@@ -27,6 +27,9 @@ constexpr Duration max_backlog_stall = 4s;
 // A gateway that only waits for the log still sends heartbeats. One that has sent nothing for this
 // long may have failed together with the leader, so the standby's log need not be stable yet.
 constexpr Duration min_failure_silence = 900ms;
+// A standby far from the leader never reports a stable log. It qualifies once the log has answered
+// it over this period, which is that of is_log_stable, and has not answered the active gateway.
+constexpr Duration min_unstable_lead_duration = 1'500ms;
 constexpr Duration max_recorded_gap = 2s;
 constexpr Duration gap_memory = 5s;
 // The last message, the suspicion, the probe, the switch delay (twice) and the activation each wait
@@ -118,8 +121,13 @@ void SwitchPolicy::record_heartbeat(const proto::FromGateway::Heartbeat& heartbe
                                  standby.get_round_trip() <= max_timely_round_trip &&
                                  standby.get_log_silence() < min_standby_lead &&
                                  heartbeat.shard() == shard;
-  if (!(is_usable || has_active_failed) ||
-      standby.get_progress_time() < active.get_progress_time() + min_standby_lead) {
+  const Instant lead_threshold = active.get_progress_time() + min_standby_lead;
+  if (standby_.first_lead_time < lead_threshold || heartbeat.shard() != shard)
+    standby_.first_lead_time = standby.get_progress_time();
+  const bool has_lasting_lead =
+      standby.get_progress_time() >= standby_.first_lead_time + min_unstable_lead_duration;
+  if (!(is_usable || has_active_failed || has_lasting_lead) ||
+      standby.get_progress_time() < lead_threshold) {
     standby_.good_time.reset();
   } else if (is_probe_answer && !standby_.good_time) {
     standby_.good_time = now;

@@ -63,6 +63,7 @@ class SwitchPolicy {
     std::optional<Instant> good_time;  // Since when the standby has been ahead.
     Duration switch_delay{};           // From good_time.
     std::optional<Departure> departure;
+    Instant first_lead_time;  // Its first progress after the active gateway's latest.
   };
 
   [[nodiscard]] Instant get_suspicion_time(const GatewayConnection& active, Instant now) const;

@@ -89,6 +89,27 @@ TEST(GatewayControlTest, FaultyGatewayAmongSlowOnesLosesAllOfItsClients) {
   }
 }
 
+TEST(GatewayControlTest, ClientLeavesACutOffGatewayForAStandbyFarFromTheLeader) {
+  WorldBuilder builder = make_uniform_world();
+  const ObjectId character = builder.add_character(make_pose(50, 50), 0);
+  ScriptedCity city(/*seed=*/1, builder.get_world(), {character});
+  const Client& client = city.players[0].get_process().get_client();
+  city.wait_until("a standby", [&] { return !client.get_standby_address().empty(); });
+  const bool is_first_active =
+      client.get_active_address() == "ws://" + city.gateways[0]->get_address();
+  city.gateways[is_first_active ? 1 : 0]->site = 1;
+  city.players[0].host->site = 2;
+  city.cluster.get_network().set_round_trip(0, 1, 280ms);
+  city.cluster.run_for(3s);
+
+  for (const SimulatedCity::Replica& replica : city.replicas)
+    city.cluster.get_network().block(*city.gateways[is_first_active ? 0 : 1], *replica.host);
+  const std::uint64_t sequence = city.send_action(city.players[0], make_action({}, "dismount {}"));
+  city.wait_until(
+      "the result", [&] { return city.players[0].get_process().find_result(sequence).has_value(); },
+      5s);
+}
+
 // Some clients lose both connections, and dial further gateways that have failed.
 TEST(GatewayControlTest, FailureOfAdjacentGatewaysDelaysNoMoveByFiveSeconds) {
   for (const std::size_t failed_count : {3, 5}) {

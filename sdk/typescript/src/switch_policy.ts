@@ -22,6 +22,9 @@ const MIN_STANDBY_LEAD = 150;
 // A gateway that only waits for the log still sends heartbeats. One that has sent nothing for this
 // long may have failed together with the leader, so the standby's log need not be stable yet.
 const MIN_FAILURE_SILENCE = 900;
+// A standby far from the leader never reports a stable log. It qualifies once the log has answered
+// it over this period, which is that of `isLogStable`, and has not answered the active gateway.
+const MIN_UNSTABLE_LEAD_DURATION = 1500;
 const MAX_RECORDED_GAP = 2000;
 const GAP_MEMORY = 5000;
 // Gaps raise the timeout above this only after a switch or a late answer of the standby.
@@ -50,6 +53,8 @@ export type SwitchCause = "thread" | "closed" | "silence" | "slow" | "advice" | 
 interface StandbyState {
   isProbePending?: boolean;
   isSwapDue?: boolean;
+  /** Its first progress after the active gateway's latest. */
+  firstLeadTime?: number;
   /** Since when the standby has been ahead, and when the client switches if it stays so. */
   lead?: { startTime: number; switchTime: number };
   /** A switch away from a slow gateway, unless its delay falls to `threshold` by `time`. */
@@ -131,7 +136,11 @@ export class SwitchPolicy {
     const isUsable = heartbeat.isLogStable && heartbeat.shard === shard;
     const hasActiveFailed = now - active.receiveTime >= MIN_FAILURE_SILENCE && standby.roundTrip <= MAX_TIMELY_ROUND_TRIP &&
       heartbeat.logSilenceMs < MIN_STANDBY_LEAD && heartbeat.shard === shard;
-    if (!(isUsable || hasActiveFailed) || standby.progressTime < active.progressTime + MIN_STANDBY_LEAD) {
+    const leadThreshold = active.progressTime + MIN_STANDBY_LEAD;
+    if (state.firstLeadTime === undefined || state.firstLeadTime < leadThreshold || heartbeat.shard !== shard)
+      state.firstLeadTime = standby.progressTime;
+    const hasLastingLead = standby.progressTime >= state.firstLeadTime + MIN_UNSTABLE_LEAD_DURATION;
+    if (!(isUsable || hasActiveFailed || hasLastingLead) || standby.progressTime < leadThreshold) {
       state.lead = undefined;
     } else if (state.isProbePending && !state.lead) {
       state.lead = { startTime: now, switchTime: now + chooseSwitchDelay(active, standby, hasActiveFailed) };
