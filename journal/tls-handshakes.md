@@ -95,3 +95,6 @@ flight, which raised its use of that CPU from 6% to between 80 and 98%. Three al
 
 So a flood alone slows no player. A loop that itself needs over three quarters of its CPU was not tried, and still loses
 up to a quarter. A lower priority for the handshakes would keep such a gateway from admitting players.
+`HandshakePoolTest.KnownDefectHandshakesTakeCpuTimeFromASaturatedLoop` shows that loss. It stays open: on a CPU without spare time, every handshake
+takes its time from the loop, and a gateway can't tell a flood from the clients of a failed neighbour before the handshake. Pacing the threads to 6% of a
+saturated CPU was only reasoned about. It would admit about 50 handshakes with P-384 per second, so those clients would wait far over 5 s.

@@ -20,6 +20,9 @@ for colocation did not get before.
 **Cost.** Such a read took 2 to 4 s on a fast machine, and now fails. A border crossing or a staff teleport still copies the whole group.
 
 **Still open.** At a fifth of a CPU on a machine with a load of 6 per CPU, a loan of 64,000 items also exceeded 5 s in its one run. That is [a lack of CPU](../overload-loops.md), which no limit excludes.
+`open/stress/k41_loan_within_limit_delays_bystanders.js` shows it; with servers that run a fifteenth of the time, the wait was 7.5 s. A loan is one message
+that the state machine packs, forwards and unpacks in single records, so bounding a call needs loans that span several records, with new rules for
+their takeover, recovery and restore. That was not attempted.
 
 **Cost, found by a model tester of the change.** A rider of such a group can't be read either, and a call that failed for it was kept
 until a reload. The limit stays: without it, that read stalls a whole district. The node now makes the root's kept calls due 5 s after such a

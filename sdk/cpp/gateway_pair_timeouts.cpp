@@ -7,6 +7,10 @@ namespace nimbara::sdk {
 namespace {
 
 constexpr Duration active_ping_interval = 500ms;
+// A gateway with this delay gets batches of actions every 750 ms. A ping between them would double
+// its messages.
+constexpr Duration min_overload_delay = 250ms;
+constexpr Duration overload_ping_interval = 1s;
 constexpr Duration standby_ping_interval = 2s;
 // The interval of a standby's pings beside a slow gateway.
 constexpr Duration comparison_interval = 300ms;
@@ -50,8 +54,10 @@ Instant GatewayPair::check_active(Instant now) {
     }
     return now;
   }
-  if (now >= active_->get_ping_time(active_ping_interval)) active_->send_ping(shard_);
-  return std::min({abandon_time, switch_time, active_->get_ping_time(active_ping_interval)});
+  const Duration interval = active_->get_max_delay() >= min_overload_delay ? overload_ping_interval
+                                                                           : active_ping_interval;
+  if (now >= active_->get_ping_time(interval)) active_->send_ping(shard_);
+  return std::min({abandon_time, switch_time, active_->get_ping_time(interval)});
 }
 
 Instant GatewayPair::check_standby(Instant now) {

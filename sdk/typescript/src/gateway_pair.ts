@@ -51,6 +51,9 @@ export interface PairListener {
 
 const PROTOCOL_VERSION = 3;
 const ACTIVE_PING_INTERVAL = 500;
+// A gateway with this delay gets batches of actions every 750 ms. A ping between them would double its messages.
+const MIN_OVERLOAD_DELAY = 250;
+const OVERLOAD_PING_INTERVAL = 1000;
 const STANDBY_PING_INTERVAL = 2000;
 const COMPARISON_INTERVAL = 300; // The interval of a standby's pings beside a slow gateway.
 const ROUND_TRIPS_PER_COMPARISON = 4; // So the pings cost an overloaded standby little.
@@ -464,8 +467,9 @@ export class GatewayPair implements SocketListener {
       }
       return now;
     }
-    if (now >= active.getPingTime(ACTIVE_PING_INTERVAL)) active.sendPing(this.#shard);
-    return Math.min(abandonTime, switchTime, active.getPingTime(ACTIVE_PING_INTERVAL));
+    const interval = active.maxDelay >= MIN_OVERLOAD_DELAY ? OVERLOAD_PING_INTERVAL : ACTIVE_PING_INTERVAL;
+    if (now >= active.getPingTime(interval)) active.sendPing(this.#shard);
+    return Math.min(abandonTime, switchTime, active.getPingTime(interval));
   }
 
   #checkStandby(now: number): number {
