@@ -161,6 +161,7 @@ std::vector<ObjectId> InputProcessor::expire_characters(
 
 // As in CharacterMotion::silent_second_count, a stall counts as at most one second.
 void InputProcessor::discount_stall(Duration duration, std::uint32_t clock_rate_permille) {
+  step_interval_ = duration;
   const Duration game_duration = duration * clock_rate_permille / 1'000;
   game_clock_lead_ =
       std::max(Duration{}, game_clock_lead_ + game_duration - context_.step_duration);

@@ -118,6 +118,7 @@ class InputProcessor {
   PartitionWriter& writer_;
   ScriptSystem& scripts_;
   ControllerTable controllers_;
+  Duration step_interval_ = context_.step_duration;  // Between the latest two steps.
   // How far a game that follows the reported clock rate has got ahead of the steps.
   Duration game_clock_lead_{};
   ActionScheduler scheduler_;
