@@ -72,6 +72,23 @@ class OverloadedRun {
     }
   }
 
+  // Shard 0's leader loses its power in the middle of the overload, and returns after it.
+  void run_overload_with_leader_loss(std::uint64_t seed) {
+    SimulatedCity::Replica* leader = nullptr;
+    const auto cut_power = [&] {
+      if (leader != nullptr) return;
+      leader = city_.find_leader();
+      if (leader == nullptr) return;  // The overload has caused an election.
+      leader->host->cut_power();
+      leader->disk->lose_power(seed);
+    };
+    for (Duration delay = overload_duration / 2; delay < overload_duration; delay += 100ms)
+      get_scheduler().schedule(get_scheduler().get_time() + 3s + delay, cut_power);
+    run_overload();
+    ASSERT_NE(leader, nullptr);
+    leader->host->restart();
+  }
+
   // Three quarters of the players log out, and return under overload while a thread stops.
   void run_thread_count_cycle() {
     city_.cluster.run_for(3s);
@@ -272,6 +289,22 @@ TEST_P(OverloadedFeedTest, ViewsAndPrivateStatesAreOnlyLate) {
   EXPECT_GE(switch_count, player_count * seed_count);
   RecordProperty("pause_count", pause_count);
   RecordProperty("switch_count", switch_count);
+}
+
+TEST_P(OverloadedFeedTest, PrivateStatesConvergeAfterALeaderLossUnderOverload) {
+  const std::uint64_t first_seed = read_environment_number("NIMBARA_FIRST_SEED", 1);
+  const std::uint64_t seed_count = read_environment_number("NIMBARA_OVERLOAD_SEED_COUNT", 2);
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    OverloadedRun run(seed, /*shard_count=*/GetParam(),
+                      {.node_count = GetParam() + 2,
+                       .gateway_count = 3,
+                       .are_views_audited = true,
+                       .max_gateway_thread_count = 1 + seed % 3});
+    const LogCapture log;
+    run.run_overload_with_leader_loss(seed);
+    EXPECT_THAT(run.drain_and_check(), testing::IsEmpty()) << "seed " << seed;
+    EXPECT_GT(log.count_text("its updates pause"), 0U) << "seed " << seed;
+  }
 }
 
 TEST_P(OverloadedFeedTest, ThreadCountChangesOnlyDelayViews) {
