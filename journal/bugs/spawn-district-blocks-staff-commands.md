@@ -3,8 +3,9 @@
 - **Found by** an independent model tester of backups.
 - **Symptom.** With the spawn point in district 1 and that shard down, a ban in district 0 stayed pending.
 - **Cause.** The console's character got a spawn point like any other, and so moved to that district.
-- **Fix.** Its registration, each login and a change of the shard count put it at the center of district 0
+- **Fix.** Its registration, each login and a change of the shard count put it at the lowest corner of district 0
   (`find_console_pose`). The registration's record carries the pose, so older logs replay as before.
+- **Failed attempt.** The district's center changes with the shard count, which the client audit reported as a wrongly restored object.
 - **Rejected, by reasoning.** Keeping the pose, and exempting the character from the districts' areas: that adds a special case
   to the nodes' check of every root, and to the rule of `Wake`. A move at the login alone: the console logs in at its
   first operation, which may fall into the outage.

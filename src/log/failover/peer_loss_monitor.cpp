@@ -29,7 +29,8 @@ void PeerLossMonitor::evaluate_probe(ShardLinks& links) {
   successor_ = successor_selector_.select_successor(
       *result, links.get_monitor().collect_unreachable_replicas(result->leader_address),
       environment_.get_time());
-  if (successor_selector_.needs_confirmation(environment_.get_time())) prober_.skip_round_interval();
+  if (successor_selector_.needs_confirmation(environment_.get_time()))
+    prober_.skip_round_interval();
   next_reachability_check_time_ = {};
 }
 

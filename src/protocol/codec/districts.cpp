@@ -1,7 +1,6 @@
 #include "protocol/codec/districts.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "protocol/codec/accounts.h"
 #include "protocol/codec/conversions.h"
@@ -47,8 +46,8 @@ std::optional<Pose> find_console_pose(const proto::WorldDefinition& definition,
   }
   const Rectangle area = intersect_rectangles(get_district_area(definition, directory_shard),
                                               from_proto(definition.bounds()));
-  return Pose{
-      .position = {std::midpoint(area.min_x, area.max_x), std::midpoint(area.min_y, area.max_y)}};
+  // The first district has this corner with any shard count, so a restore does not change the pose.
+  return Pose{.position = {area.min_x, area.min_y}};
 }
 
 std::vector<ShardId> find_nearby_districts(const proto::WorldDefinition& definition,
