@@ -18,6 +18,8 @@ struct nimbara_client {
 
   nimbara::sdk::UpdateCollector collector;
   nimbara::SocketClient socket;
+  // The next poll cancels the login, because its event would invalidate the present update.
+  bool is_cancellation_pending = false;
 };
 
 namespace nimbara {
@@ -137,6 +139,7 @@ void nimbara_destroy_client(nimbara_client* client) { delete client; }
 const nimbara_update* nimbara_poll(nimbara_client* client) {
   return catch_errors([&] {
     require_pointer(client, "client")->collector.begin_update();
+    if (std::exchange(client->is_cancellation_pending, false)) client->socket.get_client().logout();
     client->socket.poll();
     return &client->collector.finish_update();
   });
@@ -240,7 +243,12 @@ int nimbara_inspect(nimbara_client* client, uint64_t holder) {
 
 int nimbara_logout(nimbara_client* client) {
   return catch_errors([&] {
-    require_login(client).logout();
+    if (!require_pointer(client, "client")->socket.get_client().is_logged_in() &&
+        !client->collector.has_session_ended()) {
+      client->is_cancellation_pending = true;
+    } else {
+      require_login(client).logout();
+    }
     return 1;
   });
 }

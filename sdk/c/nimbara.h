@@ -146,7 +146,7 @@ uint64_t nimbara_report_pose(nimbara_client* client, const nimbara_pose* pose, u
 uint64_t nimbara_send_action(nimbara_client* client, const char* action_json);
 /* Follows the contents of a holder in range; 0 stops. */
 int nimbara_inspect(nimbara_client* client, uint64_t holder);
-/* NIMBARA_EVENT_SESSION_ENDED follows. */
+/* Also cancels a login. Poll until NIMBARA_EVENT_SESSION_ENDED follows. */
 int nimbara_logout(nimbara_client* client);
 
 /* The next two return a sequence, or 0 like the previous five. */

@@ -54,6 +54,21 @@ void UpdateCollector::begin_update() {
   if (!unformatted_states_.empty()) return;
   events_.clear();
   strings_.clear();
+  listed_states_.clear();
+  for (auto& [id, details] : std::exchange(deferred_states_, {})) add_state(id, std::move(details));
+}
+
+void UpdateCollector::add_state(ObjectId id, std::shared_ptr<const ObjectDetails> details) {
+  const auto [listed, is_new] = listed_states_.try_emplace(id);
+  if (is_new) {
+    listed->second =
+        &unformatted_states_.emplace_back(UnformattedState{events_.size(), std::move(details)});
+    add_event({.type = NIMBARA_EVENT_OBJECT_STATE, .object = to_number(id)});
+  } else if (listed->second != nullptr) {
+    listed->second->details = std::move(details);
+  } else {
+    deferred_states_[id] = std::move(details);
+  }
 }
 
 bool UpdateCollector::format_states() {
@@ -62,6 +77,9 @@ bool UpdateCollector::format_states() {
     if (Instant::clock::now() >= deadline) return false;
     const auto& [index, details] = unformatted_states_.front();
     events_[index].text = strings_.emplace_back(format_json(details->public_state)).c_str();
+    const auto listed = listed_states_.find(ObjectId{events_[index].object});
+    if (listed != listed_states_.end() && listed->second == &unformatted_states_.front())
+      listed->second = nullptr;
   }
   return true;
 }
@@ -101,13 +119,13 @@ void UpdateCollector::handle_frame(const ViewFrame& frame) {
   is_view_stale_ = true;
   is_view_incomplete_ = frame.is_view_incomplete;
   for (const ObjectId id : frame.removals) {
+    listed_states_.erase(id);
+    deferred_states_.erase(id);
     add_event({.type = NIMBARA_EVENT_OBJECT_REMOVED, .object = to_number(id)});
   }
   for (const ObjectUpdate& update : frame.updates) {
-    if (!update.has_new_details) continue;
-    unformatted_states_.emplace_back(events_.size(),
-                                     client_->get_view()[update.view_index].details);
-    add_event({.type = NIMBARA_EVENT_OBJECT_STATE, .object = to_number(update.id)});
+    if (update.has_new_details)
+      add_state(update.id, client_->get_view()[update.view_index].details);
   }
 }
 
@@ -180,6 +198,7 @@ void UpdateCollector::handle_connection_event(const ConnectionEvent& event) {
   if (event.type == Type::login_waiting)
     add_event({.type = NIMBARA_EVENT_LOGIN_WAITING}, event.detail);
   if (event.type == Type::session_ended) {
+    has_session_ended_ = true;
     add_event({.type = NIMBARA_EVENT_SESSION_ENDED}, event.detail,
               get_reason_name(event.end_reason));
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <unordered_map>
 
 #include "client.h"
@@ -24,6 +25,7 @@ class ItemFormatter {
 class UpdateCollector final : public ClientObserver {
  public:
   void set_client(const Client& client) { client_ = &client; }
+  [[nodiscard]] bool has_session_ended() const { return has_session_ended_; }
   // Invalidates the previous update.
   void begin_update();
   // If the states of a large view need more time than one poll has, it returns the previous update
@@ -44,18 +46,28 @@ class UpdateCollector final : public ClientObserver {
   void handle_connection_event(const ConnectionEvent& event) override;
 
  private:
+  struct UnformattedState {
+    std::size_t event_index = 0;
+    std::shared_ptr<const ObjectDetails> details;
+  };
+
+  void add_state(ObjectId id, std::shared_ptr<const ObjectDetails> details);
   void add_event(nimbara_event event, std::string text = {}, std::string name = {},
                  std::string channel = {});
   // Returns whether every event has its text.
   bool format_states();
 
   const Client* client_ = nullptr;
+  bool has_session_ended_ = false;
   bool is_view_stale_ = false;
   bool is_view_incomplete_ = false;
   std::vector<nimbara_event> events_;
   std::deque<std::string> strings_;  // The storage of events_.
-  // The indexes of the events that lack their text, with their objects' states.
-  std::deque<std::pair<std::size_t, std::shared_ptr<const ObjectDetails>>> unformatted_states_;
+  std::deque<UnformattedState> unformatted_states_;
+  // The objects with a state in events_ since their last removal; null once it has its text.
+  std::unordered_map<ObjectId, UnformattedState*> listed_states_;
+  // Changes of those that have their text. They belong to the next update, so that this one ends.
+  std::map<ObjectId, std::shared_ptr<const ObjectDetails>> deferred_states_;
   std::vector<nimbara_object> objects_;
   std::vector<nimbara_velocity> velocities_;
   ItemFormatter inventory_formatter_;

@@ -117,7 +117,11 @@ Instant GatewayPair::poll() {
   const bool needs_standby =
       proof_ && !standby_ && chooser_.has_alternative(get_advertised_active_address());
   if (is_closed_ || (active_ && !needs_standby)) return deadline;
-  if (!tokens_.poll_token(now)) return std::min(deadline, now + token_poll_interval);
+  if (!tokens_.poll_token(now)) {
+    if (!is_closed_ && !active_ && tokens_.has_renewal_expired(now))
+      listener_.end_session(SessionEndReason::token_rejected, "get_token has returned no token");
+    return std::min(deadline, now + token_poll_interval);
+  }
   if (is_closed_) return deadline;
   if (now >= redials_.get_dial_time()) dial_connection();
   return std::min(deadline, redials_.get_dial_time());
@@ -205,6 +209,12 @@ void GatewayPair::handle_active_message(GatewayConnection& active, std::string_v
     const proto::Frame& frame = message.frame();
     resume_point_.record_frame(frame);
     if (frame.has_welcome()) {
+      // The standby's hello has the former proof, whose activation would need shard 0.
+      if (proof_ && standby_ && proof_->renewal() != frame.welcome().session().renewal()) {
+        environment_.close(standby_->get_id());
+        standby_.reset();
+        policy_.forget_standby();
+      }
       proof_ = frame.welcome().session();
       tokens_.record_acceptance();
       policy_.record_welcome(active);
@@ -228,7 +238,8 @@ void GatewayPair::handle_standby_message(GatewayConnection& standby, std::string
   const ReadStatus status = standby.read_message(bytes, message);
   if (status == ReadStatus::consumed) return;
   if (status == ReadStatus::malformed || !message.has_heartbeat()) {
-    if (message.close().reason() == Close::REASON_TOKEN_REJECTED) tokens_.renew_token();
+    if (message.close().reason() == Close::REASON_TOKEN_REJECTED)
+      tokens_.renew_standby_token(environment_.get_time());
     environment_.close(standby.get_id());
     drop_standby(message.close().detail(), was_ready);
     return;

@@ -40,10 +40,21 @@ class TokenSource {
     request_time_ = now + std::min(duration, max_request_delay);
     return is_pending_ = true;
   }
+  // The same for a standby, whose gateway may adopt a secret long before the login service.
+  void renew_standby_token(Instant now) {
+    if (now >= standby_renewal_time_) is_renewed_ = false;
+    if (!is_renewed_) standby_renewal_time_ = now + standby_renewal_interval;
+    renew_token();
+  }
+  // Whether a session has had no accepted token for too long.
+  [[nodiscard]] bool has_renewal_expired(Instant now) const {
+    return first_rejection_time_ && now - *first_rejection_time_ >= rejection_timeout;
+  }
 
  private:
   static constexpr Duration rejection_timeout = 30s;
   static constexpr Duration max_request_delay = 1s;
+  static constexpr Duration standby_renewal_interval = 5s;
 
   const ClientOptions& options_;
   std::string token_;
@@ -51,6 +62,7 @@ class TokenSource {
   bool is_renewed_ = false;  // No gateway has accepted the token since its renewal.
   std::optional<Instant> first_rejection_time_;  // Since the last acceptance.
   Instant request_time_;
+  Instant standby_renewal_time_;
 };
 
 }  // namespace nimbara::sdk

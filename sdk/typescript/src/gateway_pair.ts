@@ -258,6 +258,12 @@ export class GatewayPair implements SocketListener {
       const { welcome } = message.value;
       this.#resumePoint.recordFrame(message.value);
       if (welcome) {
+        // The standby's hello has the former proof, whose activation would need shard 0.
+        if (this.#standby && this.#proof?.renewal !== welcome.session?.renewal) {
+          this.#standby.close();
+          this.#standby = undefined;
+          this.#policy.forgetStandby();
+        }
         this.#proof = welcome.session;
         this.#tokens.recordAcceptance();
         this.#policy.recordWelcome(active);
@@ -322,7 +328,7 @@ export class GatewayPair implements SocketListener {
     if (!message) return;
     if (message.case !== "heartbeat") {
       if (message.case === "close" && decodeEndReason(message.value.reason) === "token_rejected")
-        this.#tokens.renewToken();
+        this.#tokens.renewStandbyToken();
       this.#dropConnection(standby, message.case === "close" ? message.value.detail : "", wasReady);
       return;
     }

@@ -8,6 +8,7 @@ export interface Credentials {
 
 const REJECTION_TIMEOUT_MS = 30_000;
 const MAX_REQUEST_DELAY_MS = 1000;
+const STANDBY_RENEWAL_INTERVAL_MS = 5000;
 
 export class TokenSource {
   token: string;
@@ -16,6 +17,7 @@ export class TokenSource {
   readonly #getToken: Credentials["getToken"];
   #isRenewed = false; // No gateway has accepted the token since its renewal.
   #firstRejectionTime?: number; // Since the last acceptance.
+  #requestTime = -Infinity; // Of the latest call of getToken.
   #timer?: ReturnType<typeof setTimeout>;
 
   /** `handleEnd` follows each call of getToken, with the cause of its failure. */
@@ -51,10 +53,17 @@ export class TokenSource {
     if (this.isPending) return true;
     const now = performance.now();
     const duration = now - (this.#firstRejectionTime ??= now);
-    if (!this.#getToken || duration >= REJECTION_TIMEOUT_MS) return false;
+    // A redial can follow the request by seconds, so only a token from after the timeout is the last.
+    if (!this.#getToken || this.#requestTime - this.#firstRejectionTime >= REJECTION_TIMEOUT_MS) return false;
     this.isPending = true;
     this.#timer = setTimeout(() => void this.#fetchToken(), Math.min(duration, MAX_REQUEST_DELAY_MS));
     return true;
+  }
+
+  /** The same for a standby, whose gateway may adopt a secret long before the login service. */
+  renewStandbyToken(): void {
+    if (performance.now() - this.#requestTime >= STANDBY_RENEWAL_INTERVAL_MS) this.#isRenewed = false;
+    this.renewToken();
   }
 
   cancelRenewal(): void {
@@ -63,6 +72,7 @@ export class TokenSource {
 
   async #fetchToken(): Promise<void> {
     this.isPending = true;
+    this.#requestTime = performance.now();
     let failure: string | undefined;
     try {
       const token: unknown = await Promise.resolve().then(() => this.#getToken?.());

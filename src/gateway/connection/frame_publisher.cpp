@@ -226,7 +226,7 @@ void FramePublisher::send_frame(FramePlan plan, const Object& character, FrameSc
     sent_world_field_change_count_ = world_fields.get_change_count();
   }
   positions_.erase_reached_positions();
-  plan.may_lack_objects = are_entries_overdue() ||
+  plan.may_lack_objects = are_entries_overdue() || spectator_.is_awaiting_target() ||
                           !subscription_.list_awaited_shards(viewpoint_->pose).empty() ||
                           positions_.is_any_feed_behind(subscription_.get_shards());
   view_.write_frame(scratch.workspace, plan, character, *viewpoint_, frame);

@@ -3,6 +3,7 @@
 #include "game/actions/users.h"
 #include "game/transaction/objects.h"
 #include "gateway/connection/access_control.h"
+#include "gateway/connection/session_proof.h"
 #include "protocol/codec/area_keys.h"
 #include "protocol/codec/districts.h"
 #include "protocol/codec/player_limits.h"
@@ -184,7 +185,9 @@ bool PlayerSession::try_complete_join(Instant now) {
   if (character == nullptr || !proof || !is_thread_confirmed_) return false;
   frames_.follow_character(*character);
   if (!frames_.can_start_view(now)) return false;
-  frames_.set_welcome(*proof, inputs_.get_queue().get_max_pending_action_count());
+  frames_.set_welcome(renew_session_proof(*proof, character->id, login_.get_claims(),
+                                          context_.options.token_secret),
+                      inputs_.get_queue().get_max_pending_action_count());
   return true;
 }
 

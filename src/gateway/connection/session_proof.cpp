@@ -13,6 +13,7 @@ namespace {
 
 constexpr unsigned hmac_bit_count = 38;
 constexpr unsigned salt_bit_count = 24;
+constexpr unsigned rights_shift = hmac_bit_count + salt_bit_count;
 constexpr std::uint64_t player_rights = 1;
 constexpr std::uint64_t privileged_rights = 2;
 constexpr std::uint64_t service_rights = 3;
@@ -22,19 +23,35 @@ std::uint64_t encode_rights(const TokenClaims& claims) {
   return claims.is_privileged ? privileged_rights : player_rights;
 }
 
-std::uint64_t compute_hmac(const std::string& text, const std::string& secret) {
+std::uint64_t compute_hmac(const std::string& text, const std::string& secret,
+                           unsigned bit_count = hmac_bit_count) {
   std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
   const unsigned char* result = HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()),
                                      reinterpret_cast<const unsigned char*>(text.data()),
                                      text.size(), digest.data(), nullptr);
   NIMBARA_CHECK(result != nullptr, "HMAC-SHA256 of a session proof failed");
-  return boost::endian::load_big_u64(digest.data()) >> (64U - hmac_bit_count);
+  return boost::endian::load_big_u64(digest.data()) >> (64U - bit_count);
 }
 
 std::uint64_t compute_signature(const proto::QueueProof& proof, const std::string& account,
                                 const std::string& secret) {
   return compute_hmac(
       fmt::format("queue {} {} {}", proof.arrival(), proof.expiry_time_s(), account), secret);
+}
+
+// The log does not save a renewal, so all of its bits but the rights are the HMAC.
+std::uint64_t compute_renewal(const proto::SessionProof& proof, const TokenClaims& claims,
+                              const std::string& secret) {
+  const std::uint64_t rights = encode_rights(claims);
+  return (rights << rights_shift) |
+         compute_hmac(fmt::format("renewal {} {} {} {} {}", rights, proof.login_epoch(),
+                                  proof.login_nonce(), proof.character(), claims.account),
+                      secret, rights_shift);
+}
+
+void decode_rights(std::uint64_t signature, TokenClaims& claims) {
+  claims.is_privileged = signature >> rights_shift >= privileged_rights;
+  claims.is_service = signature >> rights_shift == service_rights;
 }
 
 }  // namespace
@@ -57,12 +74,21 @@ proto::SessionProof sign_session_proof(const TokenClaims& claims, ObjectId chara
 std::optional<TokenClaims> verify_session_proof(const proto::SessionProof& proof,
                                                 TokenClaims claims, const std::string& secret) {
   const std::uint64_t prefix = proof.login_nonce() >> hmac_bit_count;
-  claims.is_privileged = prefix >> salt_bit_count >= privileged_rights;
-  claims.is_service = prefix >> salt_bit_count == service_rights;
+  decode_rights(proof.login_nonce(), claims);
   const proto::SessionProof expected =
       sign_session_proof(claims, ObjectId{proof.character()}, proof.login_epoch(), prefix, secret);
-  if (proof.login_nonce() != expected.login_nonce()) return std::nullopt;
+  if (proof.login_nonce() == expected.login_nonce()) return claims;
+  decode_rights(proof.renewal(), claims);
+  if (proof.renewal() != compute_renewal(proof, claims, secret)) return std::nullopt;
   return claims;
+}
+
+proto::SessionProof renew_session_proof(proto::SessionProof proof, ObjectId character,
+                                        const TokenClaims& claims, const std::string& secret) {
+  if (verify_session_proof(proof, claims, secret)) return proof;
+  proof.set_character(to_number(character));
+  proof.set_renewal(compute_renewal(proof, claims, secret));
+  return proof;
 }
 
 proto::QueueProof sign_queue_proof(std::uint64_t arrival, const std::string& account,

@@ -27,6 +27,12 @@ namespace nimbara::gateway {
                                                               TokenClaims claims,
                                                               const std::string& secret);
 
+// Adds a signature with the rights of `claims`, unless `secret` has signed `proof`. Call it only
+// for the proof of the saved login, on a connection that has authenticated with `secret`.
+[[nodiscard]] proto::SessionProof renew_session_proof(proto::SessionProof proof, ObjectId character,
+                                                      const TokenClaims& claims,
+                                                      const std::string& secret);
+
 [[nodiscard]] proto::QueueProof sign_queue_proof(std::uint64_t arrival, const std::string& account,
                                                  WallTime expiry_time, const std::string& secret);
 [[nodiscard]] bool verify_queue_proof(const proto::QueueProof& proof, const std::string& account,

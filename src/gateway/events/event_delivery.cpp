@@ -298,6 +298,9 @@ AudienceRelation EventDelivery::find_relation(const EventWindow::Entry& entry,
     return ObjectId{event.character()} == listener.character.object.id ? inside : outside;
   if (Instant{entry.time} < memberships_.get_spectate_time()) return outside;
   if (is_named) return inside;
+  // Until the target has arrived, the viewpoint is the spectator's own character.
+  const ObjectId spectated_id = memberships_.get_spectated_id();
+  if (spectated_id != ObjectId{} && spectated_id != listener.viewpoint.object.id) return pending;
   return listener.has_controller_sections ? positions_.find_relation(entry, listener.viewpoint)
                                           : pending;
 }
