@@ -9,6 +9,10 @@
   as slow within a minute.
 - **Rejected.** `TCP_NOTSENT_LOWAT` bounds only the sender's kernel. A fixed window is either too large for 120 kB/s or too small for a
   round trip of 200 ms.
-- **Tests.** `LongWorkTest.InputsDoNotWaitBehindTheGrantsOfTwoSlowSuccessors`, `fixed/nodes/takeover_on_slow_links_exceeds_5_s.js`.
+- **Tests.** `LongWorkTest.InputsDoNotWaitBehindTheGrantsOfTwoSlowSuccessors`.
+- **Still open.** The tester's script now waits 3.9 to 4.6 s, but 4 of 8 runs on busy CPUs waited 5.1 to 9.0 s. Its successors have just joined, and
+  by the code a player overtakes only the groups of its own record, so it waits behind their earlier handoffs. With three times the objects it waits over 10 s in
+  8 of 8 runs: `open/stress/takeover_waits_behind_earlier_grants.js`, which replaces that script. Overtaking across records needs `Attach` to report each
+  early group with its grant index, or a new leader would send it twice. That was not built.
 - **Cost.** One receipt for each 16 KiB or more of grants. A grant above 128 KiB waits for a round trip after that part. An action on an
   object that has yet to arrive still waits for it. Peer protocol 5 has `grant_receipt`.

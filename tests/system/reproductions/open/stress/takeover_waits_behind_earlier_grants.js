@@ -1,5 +1,5 @@
-// A node with one player and 2 MB of objects is killed, and its two successors receive 120 kB/s from the log. The player's
-// input waits over 5 s. --control gives the successors 2 MB/s.
+// Two nodes that receive 120 kB/s from the log join a node with one player and 6 MB of objects, which is killed 2 s later. The
+// player's grant waits behind the handoffs that those nodes have yet to receive, and its input for over 5 s. --control has 20 MB/s.
 import { Cluster, IS_CONTROL, callAction, expectAtMost, sleep, startThrottlingProxy, waitUntil } from "../../harness/index.js";
 import { countLogLines, trackInputDelay } from "../../harness/measurements.js";
 
@@ -12,11 +12,11 @@ nimbara.define_action("create_signs", function()
   end
 end)` });
 const player = await cluster.connectClient("player");
-for (let index = 0; index < 20; ++index) await callAction(player, "create_signs");
+for (let index = 0; index < 60; ++index) await callAction(player, "create_signs");
 for (const name of ["node-1", "node-2"]) {
   const commandLine = ["simulate", "--name", name, "--shard", 0, ...cluster.getAccessOptions(0, "simulation")];
   for (const address of cluster.replicas) {
-    const proxyAddress = await startThrottlingProxy(`ws://${address}`, IS_CONTROL ? 2_000_000 : 120_000);
+    const proxyAddress = await startThrottlingProxy(`ws://${address}`, IS_CONTROL ? 20_000_000 : 120_000);
     commandLine.push("--dial-override", address, proxyAddress.replace("ws://", ""));
   }
   cluster.commandLines.set(name, commandLine);
@@ -26,7 +26,7 @@ await waitUntil("the shard has three nodes", async () => (await cluster.fetchSta
 await sleep(2000);
 const getMaxDelayMs = trackInputDelay(player);
 await cluster.stopProcesses("node-0");
-await sleep(1000 * Number(process.env.DURATION_S ?? 25));
+await sleep(10_000);
 const delayMs = getMaxDelayMs();
 console.log({ delayMs, timeoutCount: countLogLines(cluster, /session \d+ timed out/) });
 expectAtMost("the player's longest wait in ms", delayMs, 5000);
