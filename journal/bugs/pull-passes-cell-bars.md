@@ -3,7 +3,7 @@
 - **Found by** an independent model tester of the clients.
 - **Symptom.** A visitor grappled a prisoner through bars that were 10 cm apart, and released it outside. A car in reach did the same.
 - **Cause.** Both actions move a body after testing only a ray.
-- **Fix.** On a level the body's core must pass, either straight or at the height of a jump. The straight test alone would refuse a car
+- **Fix.** On a level the body's core must pass, on the ground or at the height of a jump. The straight test alone would refuse a car
   behind a bench.
 - **Tests.** `fixed/game_rules/pull_passes_cell_bars`.
-- **Cost.** A pull that passes a corner within 10 cm is `OBSTRUCTED`. The checker accepts that refusal only with an obstacle beside the line.
+- **Cost.** A pull over a railing above 1.35 m is `OBSTRUCTED`. The checker accepts a refusal only with an obstacle beside the line.

@@ -12,3 +12,7 @@
 - **Incomplete at first,** as a model tester of the clients showed. `couple` read the other's pose again, which is not replayed after a
   lookup, and it skipped a trailer that the handler had just moved. `ReplayOffsets` now keeps the offsets as of each placement
   (`fixed/handlers/lookup_before_couple_leaves_rider_behind`).
+- **The opposite error,** by the same tester. A handler that only measured a distance had its fixed placement moved. Now only a read of
+  `position`, or an object as the destination, counts (`fixed/handlers/couple_shifts_fixed_placement`). Whether computed coordinates derive
+  from such a read can't be known, so the manual states that the offset is kept. Moving the other object back instead would need no guess,
+  but would pull a bus back at each boarding.

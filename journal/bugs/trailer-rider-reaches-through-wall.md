@@ -6,3 +6,6 @@
 - **Fix.** A member that its group has taken through a wall reaches and shoots from the steering root.
 - **Tests.** `fixed/game_rules/trailer_rider_robs_sealed_room`.
 - **Cost.** One test of a segment for each action of a member that is not at its steering root's position.
+
+The same tester showed that a hump or a lamp post counted as a wall between a truck and its trailer. That test now tries the walk and the
+detours of a reported pose (`fixed/game_rules/hump_prevents_mount_of_trailer`).

@@ -410,7 +410,8 @@ function nimbara.find_path(start, destination, options) end
 ---@return PathFailure?
 function nimbara.set_destination(npc, speed, destination, options) end
 
----Makes `child` follow every move of `parent`.
+---Makes `child` follow every move of `parent`. If the handler has placed one of them after reading the other's `position`, or
+---at the other, they keep the offset that it has seen, although the other may have moved on while the handler waited.
 ---@param child Object
 ---@param parent Object
 function nimbara.couple(child, parent) end

@@ -195,6 +195,12 @@ bool is_segment_free(const LocalGeometry& geometry, Vector3 start, Vector3 end) 
   return true;
 }
 
+bool can_reach_position(const LocalGeometry& geometry, Vector3 start, Vector3 end) {
+  ReportState state{start, std::numeric_limits<std::int32_t>::max(), start.z};
+  return is_segment_free(geometry, start, end) || try_walk(geometry, end, state) ||
+         try_wide_detour(geometry, end, state);
+}
+
 ReportState make_report_state(const LocalGeometry& geometry, const ReportLimits& limits,
                               const Body& body) {
   const double apex_height_m = get_apex_height_m(to_meters(std::max(body.vertical_speed, 0)));

@@ -33,6 +33,8 @@ struct ReportState {
 
 // Returns whether core_capsule can move straight between two positions of the feet.
 [[nodiscard]] bool is_segment_free(const LocalGeometry& geometry, Vector3 start, Vector3 end);
+// Like is_segment_free, but the body may also follow the ground, or pass beside a narrow obstacle.
+[[nodiscard]] bool can_reach_position(const LocalGeometry& geometry, Vector3 start, Vector3 end);
 
 // Returns the state of a body that the server has placed or moved so far.
 [[nodiscard]] ReportState make_report_state(const LocalGeometry& geometry,

@@ -129,23 +129,29 @@ class BodyStepper {
   physics::Violation violation_ = physics::Violation::none;
 };
 
-bool is_path_free(const ObstacleMap& obstacles, const Pose& start, std::span<const Vector3> path,
+bool can_jump_across(const physics::LocalGeometry& geometry, Vector3 start, Vector3 end) {
+  // It lifts the core as high as a jump and a step lift the feet.
+  const std::int32_t height = std::max(start.z, end.z) + to_quanta(0.85);
+  const Vector3 first{start.x, start.y, height};
+  const Vector3 second{end.x, end.y, height};
+  return std::abs(end.z - start.z) <= quanta_per_meter &&
+         physics::is_segment_free(geometry, start, first) &&
+         physics::is_segment_free(geometry, first, second) &&
+         physics::is_segment_free(geometry, second, end);
+}
+
+bool test_passage(const ObstacleMap& obstacles, const Pose& start, Vector3 end,
+                  bool (*can_pass)(const physics::LocalGeometry&, Vector3, Vector3),
                   std::size_t max_test_count) {
   const Terrain& terrain = obstacles.get_terrain();
   const level::LoadedLevel* level = terrain.find_level(start.instance);
   if (level == nullptr || level->collision == nullptr) return false;
   const std::vector<level::Triangle> triangles = collect_box_triangles(
       obstacles, start,
-      static_cast<std::int32_t>(get_distance(start.position, path.back())) + quanta_per_meter);
+      static_cast<std::int32_t>(get_distance(start.position, end)) + 2 * quanta_per_meter);
   const physics::LocalGeometry geometry(*level->collision, terrain.get_floor_height(start.instance),
                                         triangles, max_test_count);
-  Vector3 position = start.position;
-  return std::ranges::all_of(path,
-                             [&](Vector3 end) {
-                               return physics::is_segment_free(geometry,
-                                                               std::exchange(position, end), end);
-                             }) &&
-         !geometry.has_exceeded_test_count();
+  return can_pass(geometry, start.position, end) && !geometry.has_exceeded_test_count();
 }
 
 }  // namespace
@@ -174,18 +180,13 @@ BodyStep step_level_body(const ObstacleMap& obstacles, const Object& root,
 
 bool can_body_pass(const ObstacleMap& obstacles, const Pose& start, Vector3 end) {
   // One action may detach hundreds of riders, beside a dense mesh.
-  return is_path_free(obstacles, start, std::array{end}, /*max_test_count=*/5'000);
+  return test_passage(obstacles, start, end, physics::can_reach_position, /*max_test_count=*/5'000);
 }
 
 bool can_pull_body(const ObstacleMap& obstacles, const Pose& start, Vector3 end) {
   constexpr std::size_t max_test_count = 100'000;
-  // It lifts the core as high as a jump and a step lift the feet.
-  const std::int32_t height = std::max(start.position.z, end.z) + to_quanta(0.85);
-  const std::array jump{Vector3{start.position.x, start.position.y, height},
-                        Vector3{end.x, end.y, height}, end};
-  return is_path_free(obstacles, start, std::array{end}, max_test_count) ||
-         (std::abs(end.z - start.position.z) <= quanta_per_meter &&
-          is_path_free(obstacles, start, jump, max_test_count));
+  return test_passage(obstacles, start, end, physics::can_reach_position, max_test_count) ||
+         test_passage(obstacles, start, end, can_jump_across, max_test_count);
 }
 
 }  // namespace nimbara::game

@@ -38,7 +38,7 @@ struct BodyStep {
 [[nodiscard]] BodyStep step_level_body(const ObstacleMap& obstacles, const Object& root,
                                        const BodyCommand& command);
 
-// Returns whether a body can move straight from `start` to `end` past the instance's level, the
+// Returns whether a body can get from `start` to `end` past the instance's level, the
 // buildings and the closed doors.
 [[nodiscard]] bool can_body_pass(const ObstacleMap& obstacles, const Pose& start, Vector3 end);
 // Like can_body_pass, but the body may also jump over a low obstacle.

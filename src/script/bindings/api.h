@@ -26,6 +26,8 @@ int call_protected(lua_State* state);
 void push_position(lua_State* state, const Pose& pose);
 // Reads a Position, or takes the pose of an object's root.
 [[nodiscard]] Pose read_pose(lua_State* state, int index);
+// Like read_pose, for the destination of a placement.
+[[nodiscard]] Pose read_destination(lua_State* state, int index);
 // Refuses an amount that is negative, or above the balance of `payer`.
 [[nodiscard]] std::int64_t read_payment(lua_State* state, int index, const Object& payer);
 // Applies the `name` and `fields` of ObjectOptions, which are at `index` and the next one.

@@ -79,7 +79,8 @@ int create_object(lua_State* state, Invocation& invocation) {
   }
   proto::Action::CreateObject request;
   type != nullptr ? request.set_type_name(name) : request.set_kind(kind);
-  if (game::has_position(kind)) *request.mutable_pose() = to_proto(read_pose(state, options));
+  if (game::has_position(kind))
+    *request.mutable_pose() = to_proto(read_destination(state, options));
   const ObjectId id = game::create_object(transaction, Object{}, request);
   invocation.get_replay_offsets().record_placement({&id, 1});
   if (!invocation.get_handlers().find(HandlerType::create, name).empty())

@@ -80,7 +80,7 @@ bool push_property(lua_State* state, const ObjectStore& store, const Object& obj
     const std::string type_name = game::get_type_name(object);
     type_name.empty() ? lua_pushnil(state) : push_string(state, type_name);
   } else if (name == "position") {
-    object.has_pose ? push_position(state, Invocation::get(state).read_root_pose(object))
+    object.has_pose ? push_position(state, Invocation::get(state).read_root_coordinates(object))
                     : lua_pushnil(state);
   } else if (name == "quantity") {
     lua_pushinteger(state, object.is_root() ? 0 : game::get_unit_count(object));

@@ -73,7 +73,7 @@ void gather_carried_characters(game::Transaction& transaction, ObjectId anchor) 
 }
 
 int teleport(lua_State* state, Invocation& invocation) {
-  const Pose destination = read_pose(state, 2);
+  const Pose destination = read_destination(state, 2);
   const Object object = invocation.read_root(1);
   game::require(object.has_pose, proto::RESULT_WRONG_KIND);
   game::require_instance(invocation.get_transaction(), destination.instance, object.id);
@@ -241,6 +241,11 @@ void push_position(lua_State* state, const Pose& pose) {
   }
   lua_pushinteger(state, to_number(pose.instance));
   lua_setfield(state, -2, "instance");
+}
+
+Pose read_destination(lua_State* state, int index) {
+  if (!lua_islightuserdata(state, index)) return read_pose(state, index);
+  return Invocation::get(state).read_root_coordinates(read_positioned_root(state, index));
 }
 
 Pose read_pose(lua_State* state, int index) {

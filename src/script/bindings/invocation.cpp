@@ -119,6 +119,11 @@ Pose Invocation::read_root_pose(const Object& root) {
   digest_.add_number(host_->get_pose_version(root.id));
   const auto pose = hold_input<Pose>("", [&] { return root.pose; });
   digest_.add_pose(pose);
+  return pose;
+}
+
+Pose Invocation::read_root_coordinates(const Object& root) {
+  const Pose pose = read_root_pose(root);
   replay_offsets_.record_read(root.id, root.pose.position - pose.position);
   return pose;
 }

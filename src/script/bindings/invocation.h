@@ -56,6 +56,8 @@ class Invocation {
   }
   // Returns the pose that the script sees. Built-in rules use the present one.
   [[nodiscard]] Pose read_root_pose(const Object& root);
+  // Like read_root_pose, for a pose from which the script can derive a placement.
+  [[nodiscard]] Pose read_root_coordinates(const Object& root);
   [[nodiscard]] ReplayOffsets& get_replay_offsets() { return replay_offsets_; }
 
   // The queries of an on_create wait for no other, because those waits could form cycles.

@@ -437,6 +437,15 @@ std::optional<MovementSystem::Motion> MovementSystem::steer_on_level(const game:
   if (!load_doors(reach == Vector3{} ? Vector3{0, 0, -1} : reach)) return std::nullopt;
   command.max_test_count = geometry_budget_.get_max_test_count(root.id);
   game::BodyStep step = game::step_level_body(writer_.get_obstacles(), root, command);
+  if (clip_to_area(step.displacement) != step.displacement && command.type != none) {
+    // The body still falls.
+    command.type = none;
+    command.vector = {};
+    command.is_jump = false;
+    const std::size_t test_count = step.test_count;
+    step = game::step_level_body(writer_.get_obstacles(), root, command);
+    step.test_count += test_count;
+  }
   if (clip_to_area(step.displacement) != step.displacement) {
     step = {.body = game::get_packed_body(root.motion_state), .test_count = step.test_count};
   }
