@@ -45,9 +45,18 @@ function removeMembershipVersion(object) {
   return { ...object, controller_state: Buffer.concat(keptFields).toString("base64") };
 }
 
+// With several shards, a restore moves the console's hidden character into the district of shard 0.
+function placeConsoleCharacter(expected, actual, { districts = [] }) {
+  if (districts.length < 2 || !expected?.unique_key.startsWith("account:console:") || !actual) return expected;
+  const { min_x = 0, min_y = 0, max_x = 0, max_y = 0 } = districts[0].area;
+  const clamp = (value, min, max) => Math.min(Math.max(value, min), max - 1);
+  return { ...expected, x: clamp(actual.x, min_x, max_x), y: clamp(actual.y, min_y, max_y) };
+}
+
 function checkObjects(former, restored, erasedIds, report) {
   for (const id of new Set([...former.objects.keys(), ...restored.objects.keys()])) {
-    const [expected, actual] = [removeMembershipVersion(former.objects.get(id)), restored.objects.get(id)];
+    const actual = restored.objects.get(id);
+    const expected = placeConsoleCharacter(removeMembershipVersion(former.objects.get(id)), actual, restored.definition);
     if (!expected || !actual) {
       report("restored_object", `object ${id} is only in the ${expected ? "former" : "restored"} city`);
       continue;
