@@ -1,7 +1,7 @@
 // The objects of a large apply are live before their on_create, which then overwrites confirmed writes.
 // The apply is interrupted, unless --uninterrupted. --control acts only after the last apply.
 // Variants: --uninterrupted
-import { Cluster, IS_CONTROL, callAction, expectEqual, hasOption, sleep, waitUntil } from "../../harness/index.js";
+import { Cluster, IS_CONTROL, callAction, expectEqual, hasOption, waitUntil } from "../../harness/index.js";
 
 const cluster = await Cluster.start({ tables: `
 [types.bread]
@@ -22,10 +22,7 @@ cluster.startProcesses("apply");
 await waitUntil("the third record is saved", () => cluster.readLog("apply").includes("version 3;"));
 if (!hasOption("--uninterrupted") && cluster.isRunning("apply")) await cluster.stopProcesses("apply", "SIGINT");
 if (IS_CONTROL) await cluster.applyFiles();
-// The action may wait for on_create, and time out without a change.
-const rent = waitUntil("the rent is confirmed", async () => (await client.actions.call("rent")).isOk);
-await Promise.race([rent, sleep(5000)]);
+await callAction(client, "rent");
 await waitUntil("the first apply has exited", () => !cluster.isRunning("apply"));
 await cluster.applyFiles();
-await rent;
 expectEqual("the tenant", await callAction(client, "get_tenant"), "ada");
