@@ -4,6 +4,7 @@
 #include "authority/apply/authority.h"
 #include "tests/unit/checker/example_run.h"
 #include "tools/checker/checks/client_facts.h"
+#include "tools/checker/checks/run_context.h"
 
 namespace nimbara::bench {
 namespace {
@@ -48,6 +49,24 @@ TEST_F(ExcuseTest, ProfileExcusesOnlyItsDelay) {
   EXPECT_TRUE(is_violated(8));
   walker_.impairment = {1600ms, 1600ms};
   EXPECT_FALSE(is_violated(8));
+}
+
+TEST_F(ExcuseTest, ReclaimOfReplicasIsAnOutageOnlyIfTheyAreAMajority) {
+  const Timeline timeline{.shard_maps = std::vector<std::vector<SavedMap>>(1)};
+  History history;
+  history.harness.faults = {{.type = FaultAction::reclaim,
+                             .targets = {{Role::replica, 0}},
+                             .start_time = stall_start_,
+                             .end_time = stall_start_ + 3s,
+                             .notice = 3s}};
+  const auto has_fault_window = [&] {
+    Findings findings;
+    return RunContext(history, timeline, /*shard_replica_count=*/3, findings)
+        .overlaps_fault_window({stall_start_, stall_start_ + 1s});
+  };
+  EXPECT_FALSE(has_fault_window());
+  history.harness.faults.front().targets.push_back({Role::replica, 1});
+  EXPECT_TRUE(has_fault_window());
 }
 
 TEST_F(ExcuseTest, ProfileExcusesNothingAfterItsEnd) {

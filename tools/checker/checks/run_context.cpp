@@ -36,9 +36,19 @@ bool uses_stopped_shard(const ObjectTimeline& object, const FaultSpan& span) {
   return std::ranges::find_first_of(shards, span.stopped_shards) != shards.end();
 }
 
-bool has_fault_window(const InjectedFault& fault) {
+bool targets_replica_majority(const InjectedFault& fault, const RunContext& context) {
+  std::map<ShardId, std::size_t> replica_counts;
+  return std::ranges::any_of(fault.targets, [&](const ProcessIdentity& target) {
+    return target.role == Role::replica &&
+           ++replica_counts[context.get_replica_shard(target)] > context.shard_replica_count / 2;
+  });
+}
+
+bool has_fault_window(const InjectedFault& fault, const RunContext& context) {
   if (fault.type == FaultAction::reclaim) {
-    return fault.end_time - fault.start_time < fault.notice - reclaim_timer_tolerance;
+    // A majority of replicas has no successor to drain to, so its reclaim is an outage.
+    return targets_replica_majority(fault, context) ||
+           fault.end_time - fault.start_time < fault.notice - reclaim_timer_tolerance;
   }
   return fault.type != FaultAction::add_simulation_nodes &&
          fault.type != FaultAction::step_wall_clock;
@@ -51,7 +61,7 @@ Period get_waived_period(const InjectedFault& fault) {
 }
 
 FaultSpan make_fault_span(const InjectedFault& fault, const RunContext& context) {
-  FaultSpan span{.fault = &fault, .is_fault_window = has_fault_window(fault)};
+  FaultSpan span{.fault = &fault, .is_fault_window = has_fault_window(fault, context)};
   const Period active{fault.start_time, span.is_crash() ? fault.start_time : fault.end_time};
   span.window = fault.exceeds_single_failure
                     ? get_waived_period(fault)
