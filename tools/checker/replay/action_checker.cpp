@@ -59,12 +59,14 @@ Ruling ActionChecker::make_ruling(ObjectId actor, const proto::Action& action) c
   const std::int64_t min_time_us = get_min_node_time_us();
   const std::int64_t max_time_us =
       std::max(state_.get_slot_time_us(state_.slot), state_.world_time_us);
-  Ruling ruling = verify_action(actor, action,
-                                {state_.shard->definition, state_.shard->content,
-                                 state_.timeline.scripted_trades, state_.make_snapshot_lookup(),
-                                 std::max<std::int64_t>(min_time_us - world_clock_tolerance_us, 0),
-                                 max_time_us + world_clock_tolerance_us, &offer_states_,
-                                 std::bind_front(&ObstacleChecker::find_obstruction, &obstacles_)});
+  Ruling ruling =
+      verify_action(actor, action,
+                    {state_.shard->definition, state_.shard->content,
+                     state_.timeline.scripted_trades, state_.make_snapshot_lookup(),
+                     std::max<std::int64_t>(min_time_us - world_clock_tolerance_us, 0),
+                     max_time_us + world_clock_tolerance_us, &offer_states_,
+                     std::bind_front(&ObstacleChecker::find_obstruction, &obstacles_),
+                     std::bind_front(&ObstacleChecker::may_obstruct_body, &obstacles_)});
   // A node that can't load the scripts refuses every action.
   if (has_scripts && !state_.timeline.scripted_trades)
     ruling.refusal_codes.insert(proto::RESULT_SCRIPT_ERROR);

@@ -12,10 +12,25 @@ constexpr Vector3 center_offset{0, 0, quanta_per_meter * 4 / 5};
 // A longer step may have curved around a corner.
 constexpr double max_straight_step_length = 0.45 * quanta_per_meter;
 
+// The step may also have gone over a ledge: first up, or first across.
+bool crosses_mesh(const level::CollisionMesh& mesh, Vector3 start, Vector3 end) {
+  const auto cast_ray = [&](Vector3 first, Vector3 second) {
+    return mesh.cast_ray(first + center_offset, second + center_offset);
+  };
+  const auto is_detour_blocked = [&](Vector3 corner) {
+    return cast_ray(start, corner) || cast_ray(corner, end);
+  };
+  return cast_ray(start, end).value_or(level::RayHit{}).fraction > 0 &&
+         is_detour_blocked({start.x, start.y, end.z}) && is_detour_blocked({end.x, end.y, start.z});
+}
+
 }  // namespace
 
-bool MovementLimits::add_definition(const proto::WorldDefinition& definition,
+bool MovementLimits::add_definition(ShardId shard, BatchNumber batch,
+                                    const proto::WorldDefinition& definition,
                                     const proto::Content& content) {
+  std::map<InstanceId, CurrentLevel> former_shard_levels =
+      std::exchange(current_levels_[shard], {});
   const std::map<InstanceId, FixedLevel> former_levels = std::exchange(fixed_levels_, {});
   for (const proto::Level& level : definition.levels()) {
     const InstanceId instance{level.instance()};
@@ -24,6 +39,10 @@ bool MovementLimits::add_definition(const proto::WorldDefinition& definition,
       mesh = std::make_shared<const level::CollisionMesh>(
           level::decode_triangles(assets::assemble_asset(level.collision(), chunks_)));
     }
+    const CurrentLevel& former = former_shard_levels[instance];
+    current_levels_[shard][instance] = former.mesh == mesh ? former : CurrentLevel{mesh, batch};
+    std::int32_t& floor_height = max_floor_heights_.try_emplace(instance, INT32_MIN).first->second;
+    floor_height = std::max(floor_height, level.floor_height());
     if (has_definition_ && levels_[instance].size() == 1 && !former_levels.contains(instance))
       intermittent_instances_.insert(instance);
     if (!has_definition_ || (former_levels.contains(instance) && levels_[instance].size() == 1))
@@ -70,23 +89,26 @@ bool MovementLimits::can_fly(const SavedDetails& details) const {
   return type != nullptr && type->can_fly;
 }
 
-// The step may also have gone over a ledge: first up, or first across.
-bool MovementLimits::crosses_level(InstanceId instance, Vector3 start, Vector3 end) const {
-  if (get_distance(start, {end.x, end.y, start.z}) > max_straight_step_length ||
-      intermittent_instances_.contains(instance))
-    return false;
-  return std::ranges::all_of(levels_.at(instance), [&](const auto& entry) {
-    const auto is_blocked = [&](Vector3 first, Vector3 second) {
-      return entry.second->cast_ray(first + center_offset, second + center_offset).has_value();
-    };
-    const auto is_detour_blocked = [&](Vector3 corner) {
-      return is_blocked(start, corner) || is_blocked(corner, end);
-    };
-    return is_blocked(start, end) && is_detour_blocked({start.x, start.y, end.z}) &&
-           is_detour_blocked({end.x, end.y, start.z}) &&
-           entry.second->cast_ray(start + center_offset, end + center_offset)
-                   .value_or(level::RayHit{})
-                   .fraction > 0;
+bool MovementLimits::crosses_level(ShardId shard, BatchNumber loaded_batch, InstanceId instance,
+                                   Vector3 start, Vector3 end) const {
+  if (get_distance(start, {end.x, end.y, start.z}) > max_straight_step_length) return false;
+  if (!intermittent_instances_.contains(instance) &&
+      std::ranges::all_of(levels_.at(instance), [&](const auto& entry) {
+        return crosses_mesh(*entry.second, start, end);
+      }))
+    return true;
+  if (fixed_levels_.contains(instance)) return false;
+  const auto& levels = current_levels_.at(shard);
+  const auto current = levels.find(instance);
+  // A body that an edit has put into a surface may leave it on either side.
+  return current != levels.end() && current->second.previous_batch < loaded_batch &&
+         crosses_mesh(*current->second.mesh, start, end) &&
+         !FixedLevel{current->second.mesh, INT32_MIN}.touches_core(start, start);
+}
+
+bool MovementLimits::may_touch_level(InstanceId instance, Vector3 start, Vector3 end) const {
+  return std::ranges::any_of(levels_.at(instance), [&](const auto& entry) {
+    return FixedLevel{entry.second, max_floor_heights_.at(instance)}.touches_core(start, end);
   });
 }
 

@@ -1,5 +1,6 @@
 // The levels and the types' speed limits of every definition so far. A node may run an earlier
-// definition than the log, so a step violates a limit only if it violates it in all of them.
+// definition than the log, so a step violates a limit only if it violates it in all of them. Only
+// the latest level counts once the node must have loaded it.
 #pragma once
 
 #include <set>
@@ -14,8 +15,9 @@ namespace nimbara::bench {
 class MovementLimits {
  public:
   void add_chunk(std::string_view bytes) { assets::insert_chunk(bytes, chunks_); }
-  // Returns whether any definition has a level or a limit.
-  bool add_definition(const proto::WorldDefinition& definition, const proto::Content& content);
+  // Returns whether any definition has a level or a limit. `shard` saves it after `batch`.
+  bool add_definition(ShardId shard, BatchNumber batch, const proto::WorldDefinition& definition,
+                      const proto::Content& content);
 
   [[nodiscard]] bool has_level(InstanceId instance) const { return levels_.contains(instance); }
   [[nodiscard]] const auto& get_levels() const { return levels_; }
@@ -25,9 +27,17 @@ class MovementLimits {
   [[nodiscard]] double get_max_speed_mps(const SavedDetails& details) const;
   [[nodiscard]] bool can_fly(const SavedDetails& details) const;
   // Returns whether the center of a body has passed a triangle in the step between two positions.
-  [[nodiscard]] bool crosses_level(InstanceId instance, Vector3 start, Vector3 end) const;
+  // The node has loaded the levels that `shard` had before `loaded_batch`.
+  [[nodiscard]] bool crosses_level(ShardId shard, BatchNumber loaded_batch, InstanceId instance,
+                                   Vector3 start, Vector3 end) const;
+  // Returns whether a body's core touches any version of the level between two positions.
+  [[nodiscard]] bool may_touch_level(InstanceId instance, Vector3 start, Vector3 end) const;
 
  private:
+  struct CurrentLevel {
+    std::shared_ptr<const level::CollisionMesh> mesh;
+    BatchNumber previous_batch = 0;  // The last one before its definition.
+  };
   struct TypeLimits {
     double max_speed_mps = 0;
     bool has_default_speed = false;
@@ -40,6 +50,8 @@ class MovementLimits {
   // By the hash of their asset.
   std::map<InstanceId, std::map<std::string, std::shared_ptr<const level::CollisionMesh>>> levels_;
   std::map<InstanceId, FixedLevel> fixed_levels_;
+  std::map<ShardId, std::map<InstanceId, CurrentLevel>> current_levels_;
+  std::map<InstanceId, std::int32_t> max_floor_heights_;
   std::set<InstanceId> intermittent_instances_;  // Some definition has no level there.
   bool has_definition_ = false;
   std::map<std::string, TypeLimits> types_;

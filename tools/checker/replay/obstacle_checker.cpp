@@ -9,6 +9,8 @@ namespace {
 // A partition runs at most 8 steps ahead of what the log has confirmed to it, and its feed of doors
 // comes from the same leader. The rest is for the new snapshot after a leader change.
 constexpr std::size_t max_door_age_step_count = 20;
+// A partition keeps the former level while its node loads the new one.
+constexpr std::size_t max_level_load_step_count = 100;
 constexpr Duration max_neighbour_feed_age = 500ms;  // From docs/internals/districts.md.
 
 }  // namespace
@@ -19,19 +21,6 @@ Obstruction ObstacleChecker::find_obstruction(ObjectId actor, ObjectId target,
   const InstanceId instance = find_snapshot(actor).details->instance;
   const bool has_level = state_.movement_limits.has_level(instance);
   const SightLine line(find_snapshot(actor), find_snapshot(target), has_level);
-  const auto find_box_obstruction = [&](const SightLine& segment) {
-    if (std::ranges::any_of(state_.shard->definition.buildings(), [&](const auto& building) {
-          return segment.crosses_building(building);
-        })) {
-      return Obstruction::certain;
-    }
-    Obstruction obstruction = Obstruction::none;
-    for (const ObjectId door :
-         state_.doors.find_doors(find_snapshot(actor).position, find_snapshot(target).position)) {
-      obstruction = std::max(obstruction, verify_door(segment, state_.timeline.find_object(door)));
-    }
-    return obstruction;
-  };
   Obstruction sight = has_level ? Obstruction::uncertain : Obstruction::none;
   if (const FixedLevel* level = state_.movement_limits.find_fixed_level(instance)) {
     sight = Obstruction::certain;
@@ -52,6 +41,28 @@ Obstruction ObstacleChecker::find_obstruction(ObjectId actor, ObjectId target,
     }
   }
   return std::max(sight, find_box_obstruction(line));
+}
+
+Obstruction ObstacleChecker::find_box_obstruction(const SightLine& line) const {
+  if (std::ranges::any_of(state_.shard->definition.buildings(),
+                          [&](const auto& building) { return line.crosses_building(building); }))
+    return Obstruction::certain;
+  Obstruction obstruction = Obstruction::none;
+  for (const ObjectId door : state_.doors.find_doors(line.get_start(), line.get_end()))
+    obstruction = std::max(obstruction, verify_door(line, state_.timeline.find_object(door)));
+  return obstruction;
+}
+
+bool ObstacleChecker::may_obstruct_body(InstanceId instance, Vector3 start, Vector3 end) const {
+  return state_.movement_limits.has_level(instance) &&
+         (state_.movement_limits.may_touch_level(instance, start, end) ||
+          find_box_obstruction({instance, start, end, /*is_body_path=*/true}) != Obstruction::none);
+}
+
+bool ObstacleChecker::crosses_level(InstanceId instance, Vector3 start, Vector3 end) const {
+  const BatchNumber loaded_batch =
+      find_confirmed_step(state_.timeline.batches.back().partition, max_level_load_step_count);
+  return state_.movement_limits.crosses_level(state_.shard->id, loaded_batch, instance, start, end);
 }
 
 BatchNumber ObstacleChecker::find_confirmed_step(PartitionId partition,

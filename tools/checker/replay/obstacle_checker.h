@@ -12,6 +12,10 @@ class ObstacleChecker {
   // With `pulls_body`, an obstacle beside the line makes it uncertain on a level.
   [[nodiscard]] Obstruction find_obstruction(ObjectId actor, ObjectId target,
                                              bool pulls_body) const;
+  // Returns false outside levels, and if a body certainly has a free straight way to `end`.
+  [[nodiscard]] bool may_obstruct_body(InstanceId instance, Vector3 start, Vector3 end) const;
+  // Returns whether a step of the current batch passes the level that its node has.
+  [[nodiscard]] bool crosses_level(InstanceId instance, Vector3 start, Vector3 end) const;
   // Returns the step of `partition` that `step_count` others follow, or else its inherited step.
   [[nodiscard]] BatchNumber find_confirmed_step(PartitionId partition,
                                                 std::size_t step_count) const;
@@ -24,6 +28,8 @@ class ObstacleChecker {
   // shard's doors and has confirmed `known_batch`.
   [[nodiscard]] BatchNumber find_reported_step(PartitionId partition,
                                                BatchNumber known_batch) const;
+  // Considers the buildings and the doors.
+  [[nodiscard]] Obstruction find_box_obstruction(const SightLine& line) const;
   [[nodiscard]] Obstruction verify_door(const SightLine& line, ObjectNumber number) const;
 
   ReplayState& state_;

@@ -71,7 +71,7 @@ class Replay {
   SessionChecker sessions_{state_};
   WorldLoader world_{state_, versions_, editor_, grants_, districts_};
   ActionChecker actions_{state_, obstacles_};
-  TransactionApplier transactions_{state_, editor_, loans_, messages_, keys_, actions_};
+  TransactionApplier transactions_{state_, editor_, loans_, messages_, keys_, actions_, obstacles_};
   WorldFieldChecker world_fields_{state_};
   EventRecorder events_{state_};
   MovementChecker movement_{state_, margins_, versions_, fences_, obstacles_, tasks_};

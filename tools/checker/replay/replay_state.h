@@ -49,7 +49,8 @@ struct ReplayedObject {
   std::shared_ptr<const proto::Posture> posture;  // Null if it is zero.
   // On a level: by how many quanta its steps up to excess_slot are ahead of its speed limit.
   float excess_distance = 0;
-  std::uint32_t excess_slot = 0;  // It includes ReplayState::repeated_slot_count.
+  std::uint32_t excess_slot = 0;
+  BatchNumber excess_batch = 0;  // That of the step in excess_slot.
 };
 
 struct TouchedObject {
@@ -195,9 +196,9 @@ struct ReplayState {
   std::set<ObjectId> removed_roots;  // Deleted or sealed since MessageChecker::route_messages.
   Instant time;
   std::int64_t world_time_us = 0;
-  // The slots that partitions have stepped again, because a new leader had set the world clock
-  // back.
-  std::uint64_t repeated_slot_count = 0;
+  // How many slots a partition has stepped again from each batch on, because a new leader had set
+  // the world clock back.
+  HashMap<PartitionId, std::map<BatchNumber, std::uint32_t>> repeated_slot_counts;
 
   // The current batch.
   BatchNumber batch_number = 0;

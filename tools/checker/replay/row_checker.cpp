@@ -20,6 +20,23 @@ float get_squared_length(Vector3 vector) {
   return square(vector.x) + square(vector.y) + square(vector.z);
 }
 
+// Returns the slots that an object has passed twice since its step in `earlier_batch`, in the
+// partition of that batch or in the current one.
+std::uint32_t count_repeated_slots(const ReplayState& state, BatchNumber earlier_batch) {
+  if (state.repeated_slot_counts.empty()) return 0;
+  std::uint32_t max_count = 0;
+  for (const BatchNumber batch : {earlier_batch, state.batch_number}) {
+    const auto counts = state.repeated_slot_counts.find(state.timeline.batches[batch].partition);
+    if (counts == state.repeated_slot_counts.end()) continue;
+    std::uint32_t count = 0;
+    for (auto entry = counts->second.upper_bound(earlier_batch); entry != counts->second.end();
+         ++entry)
+      count += entry->second;
+    max_count = std::max(max_count, count);
+  }
+  return max_count;
+}
+
 }  // namespace
 
 using enum Promise;
@@ -197,9 +214,11 @@ void RowChecker::check_level_step(ObjectNumber number) {
   const float max_excess =
       max_step * max_report_jitter_s * static_cast<float>(state_.timeline.definition.tick_hz());
   const float refill = max_step + allowance_rounding_fraction * (max_excess + max_step);
-  const auto slot = static_cast<std::uint32_t>(state_.slot + state_.repeated_slot_count);
-  const auto idle_slot_count =
-      static_cast<std::int32_t>(slot - std::exchange(object.excess_slot, slot) - 1);
+  const auto slot = static_cast<std::uint32_t>(state_.slot);
+  const std::uint32_t repeated_slot_count =
+      count_repeated_slots(state_, std::exchange(object.excess_batch, state_.batch_number));
+  const auto idle_slot_count = static_cast<std::int32_t>(
+      slot + repeated_slot_count - std::exchange(object.excess_slot, slot) - 1);
   const float earlier_excess =
       std::clamp(object.excess_distance - refill * static_cast<float>(std::max(idle_slot_count, 0)),
                  0.0F, max_excess);
@@ -210,8 +229,7 @@ void RowChecker::check_level_step(ObjectNumber number) {
     state_.report({exact_replay}, "object {} is {:.2f} m ahead of its speed limit",
                   state_.get_id(number), to_meters(object.excess_distance));
   }
-  if (state_.movement_limits.crosses_level(object.instance, object.position - object.velocity,
-                                           object.position))
+  if (obstacles_.crosses_level(object.instance, object.position - object.velocity, object.position))
     state_.report({exact_replay}, "object {} passes through the level", state_.get_id(number));
 }
 

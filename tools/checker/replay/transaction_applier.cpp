@@ -130,9 +130,17 @@ bool TransactionApplier::is_gathered(ObjectNumber number, Vector3 position) cons
   const ReplayedObject& object = state_.objects[number];
   if (position == object.position || !state_.movement_limits.has_level(object.details->instance))
     return false;
-  return std::ranges::any_of(former_members_, [&](ObjectNumber member) {
-    return state_.objects[member].position == position;
-  });
+  const auto is_at_destination = [&](const auto& member) {
+    return state_.objects[member.first].position == position;
+  };
+  // The detached member takes its own group along.
+  const auto is_cut_off = [&](ObjectNumber member) {
+    return former_members_.contains(member) &&
+           obstacles_.may_obstruct_body(object.details->instance, position,
+                                        former_members_.at(member));
+  };
+  return std::ranges::any_of(former_members_, is_at_destination) &&
+         std::ranges::any_of(state_.collect_group(number), is_cut_off);
 }
 
 void TransactionApplier::update_pose(ObjectNumber number, const proto::Pose& pose) {
@@ -166,7 +174,8 @@ void TransactionApplier::set_link(const proto::Operation::Link& link, bool is_li
   if (const ObjectNumber member = state_.find_present_object(link.first());
       !is_linked && member != no_object &&
       state_.movement_limits.has_level(state_.objects[member].instance)) {
-    std::ranges::copy(state_.collect_group(member), std::back_inserter(former_members_));
+    for (const ObjectNumber number : state_.collect_group(member))
+      former_members_.try_emplace(number, state_.objects[number].position);
   }
   for (const auto& [id, other_id] :
        {std::pair{link.first(), link.second()}, std::pair{link.second(), link.first()}}) {

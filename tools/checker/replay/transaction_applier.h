@@ -13,13 +13,15 @@ namespace nimbara::bench {
 class TransactionApplier {
  public:
   TransactionApplier(ReplayState& state, ObjectEditor& editor, LoanChecker& loans,
-                     MessageChecker& messages, KeyChecker& keys, ActionChecker& actions)
+                     MessageChecker& messages, KeyChecker& keys, ActionChecker& actions,
+                     ObstacleChecker& obstacles)
       : state_(state),
         editor_(editor),
         loans_(loans),
         messages_(messages),
         keys_(keys),
-        actions_(actions) {}
+        actions_(actions),
+        obstacles_(obstacles) {}
 
   void apply_transaction(const proto::Transaction& transaction);
 
@@ -37,8 +39,10 @@ class TransactionApplier {
   MessageChecker& messages_;
   KeyChecker& keys_;
   ActionChecker& actions_;
-  // Of the groups on levels that the current transaction has divided.
-  std::vector<ObjectNumber> former_members_;
+  ObstacleChecker& obstacles_;
+  // The members of the groups on levels that the current transaction has divided, with their
+  // positions before that.
+  std::map<ObjectNumber, Vector3> former_members_;
 };
 
 }  // namespace nimbara::bench

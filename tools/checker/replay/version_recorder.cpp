@@ -44,8 +44,10 @@ void VersionRecorder::begin_batch(const proto::BatchHeader& header, SessionId se
     steps.push_back(state_.batch_number);
     if (!is_early) {
       const std::uint64_t previous_slot = std::exchange(step_slots_[partition], header.slot());
-      if (header.slot() <= previous_slot)
-        state_.repeated_slot_count += previous_slot - header.slot() + 1;
+      if (header.slot() <= previous_slot) {
+        state_.repeated_slot_counts[partition][state_.batch_number] =
+            previous_slot - header.slot() + 1;
+      }
     }
     if (header.slot() > highest_slot_) state_.timeline.rounds.emplace_back();
     highest_slot_ = std::max(highest_slot_, header.slot());

@@ -146,7 +146,8 @@ void WorldLoader::install_definition(const proto::WorldDefinition& definition) {
       state_.shard->area = read_rectangle(district.area());
   }
   if (!state_.shard->content.ParseFromString(definition.content())) state_.shard->content.Clear();
-  if (state_.movement_limits.add_definition(definition, state_.shard->content)) {
+  if (state_.movement_limits.add_definition(state_.shard->id, state_.batch_number, definition,
+                                            state_.shard->content)) {
     for (ReplayedObject& object : state_.objects) {
       if (object.can_move) versions_.refresh_cached_fields(object);
     }

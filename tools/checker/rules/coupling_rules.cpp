@@ -36,6 +36,32 @@ void link_target(ActionVerifier& verifier) {
   verifier.ruling.effects.added_links.insert(make_link(verifier.actor_id, verifier.target_id));
 }
 
+// Returns the positions of the members that may steer `member` from behind an obstacle.
+std::vector<Vector3> list_obstructed_steering_positions(const ActionVerifier& verifier,
+                                                        ObjectId member) {
+  if (!verifier.context.may_obstruct_body) return {};
+  const ObjectSnapshot snapshot = verifier.context.find_snapshot(member);
+  HashSet<ObjectId> visited_ids{member};
+  std::vector<Vector3> positions;
+  ObjectId id = get_parent(*snapshot.details);
+  for (; id != ObjectId{} && visited_ids.insert(id).second;
+       id = get_parent(verifier.get_details(id)))
+    positions.push_back(verifier.context.find_snapshot(id).position);
+  // Any member of a cycle may steer.
+  if (id == ObjectId{} && !positions.empty()) positions = {positions.back()};
+  std::erase_if(positions, [&](Vector3 position) {
+    return !verifier.context.may_obstruct_body(snapshot.details->instance, position,
+                                               snapshot.position);
+  });
+  return positions;
+}
+
+// An actor that leaves its group behind a wall moves to the member that has steered.
+void allow_return_to_steering_root(ActionVerifier& verifier) {
+  verifier.ruling.optional_destinations =
+      list_obstructed_steering_positions(verifier, verifier.actor_id);
+}
+
 void verify_mount(ActionVerifier& verifier) {
   verifier.require_target_in_range({proto::KIND_PLAYER_VEHICLE});
   const proto::PublicState& vehicle = verifier.target.details->public_state;
@@ -43,26 +69,11 @@ void verify_mount(ActionVerifier& verifier) {
                    RESULT_NO_FREE_SEAT, "the vehicle has no free seat");
   verifier.require(verifier.actor.details->data.links().empty(), RESULT_ALREADY_COUPLED,
                    "the actor is coupled");
-  // On a level, an obstacle may be between a trailer and the member that steers it.
-  verifier.allow_refusal(vehicle.parent() != 0 && !verifier.context.definition.levels().empty(),
+  verifier.allow_refusal(!list_obstructed_steering_positions(verifier, verifier.target_id).empty(),
                          RESULT_OBSTRUCTED);
   link_target(verifier);
   verifier.ruling.effects.set_actor_destination(verifier.actor, verifier.target.details->instance,
                                                 verifier.target.position);
-}
-
-// An actor that leaves its group behind a wall moves to the member that has steered. The replay
-// checks that this happens only on a level.
-void allow_return_to_steering_root(ActionVerifier& verifier) {
-  HashSet<ObjectId> visited_ids{verifier.actor_id};
-  std::vector<Vector3> positions;
-  ObjectId id = get_parent(*verifier.actor.details);
-  for (; id != ObjectId{} && visited_ids.insert(id).second;
-       id = get_parent(verifier.get_details(id)))
-    positions.push_back(verifier.context.find_snapshot(id).position);
-  // Any member of a cycle may steer.
-  if (id == ObjectId{} && !positions.empty()) positions = {positions.back()};
-  verifier.ruling.optional_destinations = std::move(positions);
 }
 
 void verify_dismount(ActionVerifier& verifier) {

@@ -20,9 +20,10 @@ struct RuleContext {
   // The bounds of the node's world clock, whose reading the log does not have.
   std::int64_t min_world_time_us = 0;
   std::int64_t max_world_time_us = 0;
-  // Both are absent if only the target's visibility and distance are judged.
+  // These are absent if only the target's visibility and distance are judged.
   const OfferStates* offer_states = nullptr;
   std::function<Obstruction(ObjectId actor, ObjectId target, bool pulls_body)> find_obstruction;
+  std::function<bool(InstanceId instance, Vector3 start, Vector3 end)> may_obstruct_body;
 };
 
 // How much of Ruling::effects a successful action must have.

@@ -63,6 +63,10 @@ bool SightLine::crosses_closed_door(const ObjectSnapshot& door) const {
 }
 
 bool SightLine::crosses_solid(Vector3 min, Vector3 max) const {
+  if (is_body_path_) {
+    min = min - Vector3{to_quanta(0.15), to_quanta(0.15), to_quanta(1.15)};
+    max = max + Vector3{to_quanta(0.15), to_quanta(0.15), -to_quanta(0.45)};
+  }
   // The fractions of the line at which its extension enters and leaves the solid.
   double entry = -std::numeric_limits<double>::infinity();
   double exit = std::numeric_limits<double>::infinity();
@@ -76,6 +80,7 @@ bool SightLine::crosses_solid(Vector3 min, Vector3 max) const {
     entry = std::max(entry, std::min(lower / length, upper / length));
     exit = std::min(exit, std::max(lower / length, upper / length));
   }
+  if (is_body_path_) return entry <= 1 && entry < exit && exit >= 0;
   return entry >= 0 && entry < exit && exit <= 1;
 }
 

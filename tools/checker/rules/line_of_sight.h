@@ -27,9 +27,11 @@ class DoorIndex {
 class SightLine {
  public:
   SightLine(const ObjectSnapshot& actor, const ObjectSnapshot& target, bool has_level);
-  SightLine(InstanceId instance, Vector3 start, Vector3 end)
-      : instance_(instance), start_(start), end_(end) {}
+  // With `is_body_path` it is the way of a body's feet, and crosses all that the core touches.
+  SightLine(InstanceId instance, Vector3 start, Vector3 end, bool is_body_path = false)
+      : instance_(instance), start_(start), end_(end), is_body_path_(is_body_path) {}
 
+  [[nodiscard]] Vector3 get_start() const { return start_; }
   [[nodiscard]] Vector3 get_end() const { return end_; }
   [[nodiscard]] bool crosses_building(const proto::Building& building) const;
   [[nodiscard]] bool crosses_closed_door(const ObjectSnapshot& door) const;
@@ -41,6 +43,7 @@ class SightLine {
   InstanceId instance_;
   Vector3 start_;
   Vector3 end_;
+  bool is_body_path_ = false;
 };
 
 }  // namespace nimbara::bench
