@@ -218,7 +218,7 @@ void MovementSystem::add_npc(const Object& npc) {
                                                                     ObjectIndex index) {
   const game::Leg leg = game::weave_along(context_.terrain, npc, courses_[index]);
   if (leg.step_count == 0) return false;
-  writer_.get_pose_history().record_turn(npc, slot_);
+  writer_.get_pose_history().record_npc_turn(npc, slot_);
   Pose& pose = npc.pose;
   encoder_.add_row(index, {npc.id, npc.epoch}, pose);
   // It repeats an unchanged heading, because a column with every row needs no row indexes.

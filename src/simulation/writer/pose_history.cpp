@@ -31,10 +31,7 @@ void PoseHistory::record_step(Slot slot) {
 }
 
 void PoseHistory::adopt_root(const Object& root) {
-  if (!is_recording() || root.layers == 0 || !game::has_health(game::get_kind(root)) ||
-      tracks_.contains(root.id)) {
-    return;
-  }
+  if (root.layers == 0 || !is_recorded(root) || tracks_.contains(root.id)) return;
   const Pose& pose = root.pose;
   const std::int64_t slot_count = get_rewind_slot_count();
   const proto::RecentPath saved = game::get_server_state(*root.data).recent_path();
@@ -52,7 +49,12 @@ void PoseHistory::adopt_root(const Object& root) {
 
 void PoseHistory::restart_root(const Object& root) {
   tracks_.erase(root.id);
-  if (is_recording()) add_keyframe(root, steps_.back().index, root.pose.position);
+  add_keyframe(root, steps_.back().index, root.pose.position);
+}
+
+void PoseHistory::record_turn(const Object& root, Slot slot) {
+  add_keyframe(root, get_step_index(static_cast<std::int64_t>(to_number(slot)) - 1),
+               root.pose.position);
 }
 
 std::vector<Vector3> PoseHistory::get_path(const Object& root) const {
@@ -79,7 +81,7 @@ std::vector<Vector3> PoseHistory::get_path(const Object& root) const {
 // Nearly every NPC of a handoff is on a straight leg, which its pose implies.
 std::optional<proto::RecentPath> PoseHistory::export_path(const Object& root) const {
   const auto entry = tracks_.find(root.id);
-  if (entry == tracks_.end() ||
+  if (entry == tracks_.end() || !is_recording() ||
       (game::is_npc(game::get_kind(root)) &&
        entry->second.back().step_index + get_rewind_slot_count() <= steps_.back().index)) {
     return std::nullopt;
@@ -93,8 +95,15 @@ std::optional<proto::RecentPath> PoseHistory::export_path(const Object& root) co
   return saved;
 }
 
+// The first attack may come from a weapon in another partition. A character's velocity, unlike an
+// NPC's, then says little about its recent path.
+bool PoseHistory::is_recorded(const Object& root) const {
+  const proto::Kind kind = game::get_kind(root);
+  return kind == proto::KIND_PLAYER_CHARACTER || (is_recording() && game::has_health(kind));
+}
+
 void PoseHistory::add_keyframe(const Object& root, std::int64_t step_index, Vector3 position) {
-  if (!game::has_health(game::get_kind(root))) return;
+  if (!is_recorded(root)) return;
   Track& track = tracks_[root.id];
   // A root may catch up on earlier slots.
   while (!track.empty() && track.back().step_index >= step_index) track.pop_back();

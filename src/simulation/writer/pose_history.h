@@ -1,5 +1,6 @@
 // Where the characters and NPCs of one partition have recently been, for rewound attacks. It
-// records nothing while neither the world's files nor the partition have had a weapon.
+// records no NPC, and saves no path, while neither the world's files nor the partition have had a
+// weapon.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -30,10 +31,11 @@ class PoseHistory {
   void restart_root(const Object& root);
   void release_root(ObjectId id) { tracks_.erase(id); }
   // Call it before the step of `slot` changes the root's velocity.
-  void record_turn(const Object& root, Slot slot) {
+  void record_turn(const Object& root, Slot slot);
+  // The same, without reading the data of `npc` in a world without weapons.
+  void record_npc_turn(const Object& npc, Slot slot) {
     if (is_recording()) [[unlikely]]
-      add_keyframe(root, get_step_index(static_cast<std::int64_t>(to_number(slot)) - 1),
-                   root.pose.position);
+      record_turn(npc, slot);
   }
 
   // Returns the root's position after each step of the world's max_rewind_ms, newest first.
@@ -54,6 +56,7 @@ class PoseHistory {
   using Track = boost::container::small_vector<Keyframe, 2>;  // Oldest first; never empty.
 
   [[nodiscard]] bool is_recording() const { return has_weapon_ || context_.content.has_weapons(); }
+  [[nodiscard]] bool is_recorded(const Object& root) const;
   void add_keyframe(const Object& root, std::int64_t step_index, Vector3 position);
   // Returns the index of the partition's latest step up to `slot`.
   [[nodiscard]] std::int64_t get_step_index(std::int64_t slot) const;

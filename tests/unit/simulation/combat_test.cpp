@@ -158,6 +158,43 @@ TEST_F(CombatTest, IntervalOfAWeaponHoldsAboveThoseOfAllTypes) {
             proto::RESULT_RATE_LIMITED);
 }
 
+TEST_F(CombatTest, IntervalOfAWeaponHoldsAfterAnEditShortensThatOfItsType) {
+  const ObjectId launcher = add_weapon(alice_, 5'000);
+  start_with_weapons();
+  proto::Content content;
+  ASSERT_TRUE(content.ParseFromString(definition_.content()));
+  *content.mutable_types()->rbegin()->mutable_public_state() = make_weapon(50);
+  proto::WorldDefinition definition = definition_;
+  definition.set_version(definition.version() + 1);
+  definition.set_content(content.SerializeAsString());
+  install_definition(definition);
+
+  EXPECT_EQ(run_action(alice_, make_item_action(carol_, "attack", launcher)), proto::RESULT_OK);
+  for (const ObjectId weapon : {launcher, rifle_, launcher}) {
+    cluster_.run_for(600ms);
+    EXPECT_EQ(run_action(alice_, make_item_action(carol_, "attack", weapon)),
+              proto::RESULT_RATE_LIMITED);
+  }
+}
+
+TEST_F(CombatTest, FirstShotOfAWeaponWithoutATypeRewindsATargetInAnotherPartition) {
+  start_cluster();
+  cluster_.run_for(500ms);
+  const Vector3 position = run_carol(300ms);
+  EXPECT_EQ(run_attack(make_shot(carol_, position)), 10U);
+}
+
+// Without a weapon in the world's files or in its partition, a handoff saves no path.
+TEST_F(CombatTest, KnownDefectFirstShotOfAWeaponWithoutATypeIsNotRewoundAcrossAHandoff) {
+  start_cluster();
+  cluster_.run_for(500ms);
+  const Vector3 position = run_carol(300ms);
+  install_map({{west_partition, get_session("west")}});
+  ASSERT_TRUE(
+      cluster_.run_until([&] { return get_object(carol_).partition == west_partition; }, 100ms));
+  EXPECT_EQ(run_attack(make_shot(carol_, position)), 0U);
+}
+
 TEST_F(CombatTest, WeaponWithoutATypeRewindsItsTarget) {
   const ObjectId dave = add_character(460, 100);
   start_cluster();
