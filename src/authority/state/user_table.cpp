@@ -1,5 +1,6 @@
 #include "authority/state/user_table.h"
 
+#include "core/check.h"
 #include "objects/rejection.h"
 #include "protocol/codec/user_rows.h"
 #include "protocol/record.pb.h"
@@ -31,8 +32,11 @@ void UserTable::remove_character(ObjectId character) {
   std::optional<proto::UserRow> row = find_row(find_user(character));
   if (!row) return;
   auto& characters = *row->mutable_characters();
-  characters.erase(
-      std::ranges::find(characters, to_number(character), &proto::UserRow::Character::id));
+  const auto entry =
+      std::ranges::find(characters, to_number(character), &proto::UserRow::Character::id);
+  NIMBARA_CHECK(entry != characters.end(), "character {} is not in the row of its user {}",
+                to_number(character), row->id());
+  characters.erase(entry);
   row->set_revision(row->revision() + 1);
   put_row(*row);
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/check.h"
 #include "index/query_pages.h"
 #include "index/saved_fields.h"
 
@@ -27,6 +28,9 @@ bool PendingPage::is_waiting() const {
 
 std::optional<proto::ShardPage> PendingPage::finish_page(const proto::IndexQuery& query) && {
   if (has_status(CreationReplay::Status::unknown)) return std::nullopt;
+  NIMBARA_CHECK(!has_status(CreationReplay::Status::pending),
+                "a page of {} entries is finished before an on_create",
+                page_.page().entries_size());
   std::vector<proto::IndexEntry> new_entries;
   for (const proto::IndexEntry& listed : page_.page().entries()) {
     if (auto entry = replay_.make_entry(query, ObjectId{listed.object().id()}))

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/check.h"
 #include "core/limits.h"
 #include "simulation/clock/step_scheduler.h"
 #include "simulation/input/input_timing.h"
@@ -45,7 +46,8 @@ std::optional<ObjectId> ActionScheduler::take_deferred_actor() {
   is_turn_interrupted_ = false;
   turn_.actor = deferred_ids_.front();
   deferred_ids_.pop_front();
-  deferred_id_set_.erase(turn_.actor);
+  const bool was_deferred = deferred_id_set_.erase(turn_.actor) == 1;
+  NIMBARA_CHECK(was_deferred, "actor {} has two turns in one round", to_number(turn_.actor));
   return turn_.actor;
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/check.h"
+
 namespace nimbara::simulation {
 namespace {
 
@@ -25,6 +27,8 @@ bool HeldInputs::start_run(Instant now) {
 script::HeldValue HeldInputs::read_input(std::uint64_t key,
                                          const std::function<script::HeldValue()>& read,
                                          const std::optional<script::ReadScope>& scope) {
+  NIMBARA_CHECK(next_index_ <= entries_.size(), "a finished run reads input {} of {}", next_index_,
+                entries_.size());
   if (next_index_ == entries_.size() || entries_[next_index_].key != key) {
     script::HeldValue value = read();
     entries_.resize(next_index_);

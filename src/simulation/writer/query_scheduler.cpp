@@ -170,6 +170,7 @@ void QueryScheduler::set_deadline(std::uint64_t number, std::optional<Instant> d
 void QueryScheduler::release_slot(std::uint64_t number) {
   set_deadline(number, std::nullopt);
   const Slot slot = slots_.extract(number).mapped();
+  NIMBARA_CHECK(slot.source->slot_count > 0, "the source of query {} counts no slot", number);
   --slot.source->slot_count;
   slot.source->byte_count -= slot.byte_count;
   const auto stalled = stalled_keys_.find(slot.stalled_key);
