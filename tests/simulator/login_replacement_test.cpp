@@ -238,6 +238,26 @@ TEST(LostSessionTest, EndsAfter45SecondsOnASlowLog) {
   EXPECT_TRUE(connected.is_online());
 }
 
+TEST(LostSessionTest, EndsAfter45SecondsAtLongRoundTrips) {
+  UserCity city(1, {""});
+  const UserClient& lost = city.log_in({"ada"});
+  const UserClient& connected = city.log_in({"bob"});
+  int site_count = 1;
+  for (SimulatedHost* node : city.nodes) node->site = site_count++;
+  for (const SimulatedCity::Replica& replica : city.replicas) replica.host->site = site_count++;
+  for (int site = 1; site < site_count; ++site) {
+    for (int other = site + 1; other < site_count; ++other)
+      city.cluster.get_network().set_round_trip(site, other, 220ms);
+  }
+  city.cluster.run_for(3s);
+
+  lost.host->kill();
+  city.cluster.run_for(60s);
+
+  EXPECT_TRUE(game::is_logged_out(city.find_character(lost.character)));
+  EXPECT_TRUE(connected.is_online());
+}
+
 TEST(LostSessionTest, IsNotProlongedByRefusedLogins) {
   UserCity city(1, {"", sponsor_script});
   const UserClient& lost = city.log_in({"ada"});

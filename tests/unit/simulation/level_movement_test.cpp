@@ -548,5 +548,48 @@ TEST_F(LevelMovementTest, ReportedFallExceedsTheSpeedLimitWithoutALevel) {
     ASSERT_TRUE(try_report(485, std::max(0.0, 40 - 4.905 * step * step / 400))) << step;
 }
 
+TEST_F(LevelMovementTest, RiderWhoLogsOutInATrailerInsideTheRampStaysAboveIt) {
+  const ObjectId trailer = add_car();
+  const ObjectId truck = add_object(game::make_player_vehicle({}, make_pose(482, 100)));
+  start_on_level();
+  ASSERT_EQ(run_action(alice_, game::make_attach_action(trailer, truck)), proto::RESULT_OK);
+  ASSERT_EQ(run_action(alice_, make_action(trailer, "mount {}")), proto::RESULT_OK);
+  ASSERT_EQ(run_action(alice_, game::make_teleport_action(truck, make_pose(497, 100, 1.4))),
+            proto::RESULT_OK);
+  cluster_.run_for(1s);
+  ASSERT_NE(get_object(alice_).pose.position, get_object(truck).pose.position);
+  log_out(alice_);
+  EXPECT_EQ(get_object(alice_).pose.position, get_object(truck).pose.position);
+}
+
+TEST_F(LevelMovementTest, DriverTowsAnNpcVehicleWithoutHealth) {
+  const ObjectId truck = add_car();
+  const ObjectId wreck =
+      add_object(game::make_npc(proto::KIND_NPC_VEHICLE, {}, make_pose(484, 100), {}));
+  start_with_script(R"(nimbara.define_action("tow", function(player, _, wreck)
+    nimbara.change_health(wreck, -100)
+    nimbara.couple(wreck, player.parent)
+  end))");
+  ASSERT_EQ(run_action(alice_, make_action(truck, "mount {}")), proto::RESULT_OK);
+  ASSERT_EQ(run_action(alice_, make_action(wreck, "script { name: 'tow' }")), proto::RESULT_OK);
+  ASSERT_EQ(game::get_public_state(*get_object(wreck).data).damage(), 100U);
+  move_for(1s, {-5'000, 0, 0});
+  EXPECT_NEAR(get_x_m(wreck), 479, 0.3);
+}
+
+// The saved state is that of a vehicle that has pulled the player up to the door.
+TEST_F(LevelMovementTest, KnownDefectPlayerWhoLeavesAParkedVehiclePassesADoor) {
+  const ObjectId truck = add_object(game::make_player_vehicle({}, make_pose(481, 100)));
+  const ObjectId door = add_object(game::make_door({}, make_pose(483, 100)));
+  start_on_level(R"(scripts { name: 'main.lua' source:
+      'nimbara.define_action("tie", function(player, _, truck) nimbara.couple(player, truck) end)' })");
+  for (const auto& [target, text] : {std::pair{door, "toggle_door {}"},
+                                     {truck, "script { name: 'tie' }"},
+                                     {door, "toggle_door {}"},
+                                     {alice_, "detach_object {}"}})
+    ASSERT_EQ(run_action(alice_, make_action(target, text)), proto::RESULT_OK) << text;
+  EXPECT_EQ(get_x_m(alice_), 481);
+}
+
 }  // namespace
 }  // namespace nimbara::simulation
