@@ -5,10 +5,10 @@ if(NIMBARA_SANITIZERS)
   return()
 endif()
 
-# On a starved machine, actions time out and first frames lack a silent shard. Both fail the test.
+# On a starved machine, actions wait, objects are stale and first frames lack a silent shard. Each fails the test.
 add_test(NAME ClientAuditTest.FeaturesAreSafeUnderFaultsAndARestore
          COMMAND sh -c [[flock tests/audit scripts/install_node_modules.sh tests/audit && exec "$@"]] sh
-                 node tests/system/reproductions/run.js tests/client_audit/main.js --safety-only
+                 node tests/system/reproductions/run.js tests/client_audit/main.js
                  --shard-counts 4,2 --player-count 12 --notice-batches 48 --fault-free-seconds 1
                  --faults kill_node,kill_leader,kill_gateway --later-fault-count 0
          WORKING_DIRECTORY ${CMAKE_SOURCE_DIR})

@@ -10,6 +10,7 @@ import { summarizeRecord } from "./summary.js";
 import { checkViews } from "./view_checks.js";
 
 const MAX_WAIT_MS = 5000;
+const MIN_SHEDDING_WAIT_MS = 2500; // From "Time dilation" in docs/reference/game.md. No client here exceeds its action rate.
 const EVENT_RETENTION_MS = 20_000;
 const SAMPLED_SESSION_COUNT = 8; // The corrupted records have only their frames, and those in the first city's arena.
 // A machine that is short of CPU time can fail these without a wrong answer.
@@ -22,6 +23,7 @@ function checkSessions({ actions, sessions, faults }, report) {
     const description = `${player} #${sequence} ${name} has the result ${code} after ${Math.round(resultTime - sendTime)} ms`;
     const mayBeDeleted = name === "update_row" && deletions.get(values.token)?.sendTime < resultTime;
     if (code !== "ok" && code !== "rate_limited" && !(code === "unknown_target" && mayBeDeleted)) report("result", sendTime, description);
+    if (code === "rate_limited" && resultTime - sendTime < MIN_SHEDDING_WAIT_MS) report("unjustified_refusal", sendTime, description);
     // The limit holds for an unimpaired client and a single failure, so the stalls of its own link and the outages don't count.
     const { stalls } = sessions.find((session) => session.player === player && session.cityIndex === cityIndex);
     const stallMs = Math.max(0, ...[...stalls, ...outages].map(({ startTime, endTime }) => Math.min(endTime, resultTime) - Math.max(startTime, sendTime)));
@@ -73,12 +75,11 @@ function findIneffectiveChecks(record) {
 }
 
 // Prints the report. Returns the names of the violated checks, and of those that miss their corruption.
-export function checkRecord(record, isSafetyOnly) {
+export function checkRecord(record) {
   const violations = findViolations(record, Object.values(CHECKERS));
   console.log(summarizeRecord(record));
   for (const [check, messages] of violations) {
     console.log([`${TIMING_CHECKS.has(check) ? "TIMING" : "WRONG"} ${check}: ${messages.length}`, ...messages.slice(0, 5)].join("\n  "));
   }
-  const selectChecks = (checks) => checks.filter((check) => !(isSafetyOnly && TIMING_CHECKS.has(check)));
-  return { violatedChecks: selectChecks([...violations.keys()]), ineffectiveChecks: selectChecks(findIneffectiveChecks(record)) };
+  return { violatedChecks: [...violations.keys()], ineffectiveChecks: findIneffectiveChecks(record) };
 }

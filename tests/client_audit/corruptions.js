@@ -88,6 +88,7 @@ export const CORRUPTIONS = {
   },
   sessions: {
     result: corruptAction(() => true, (action) => (action.code = "unavailable")),
+    unjustified_refusal: corruptAction(() => true, (action) => Object.assign(action, { code: "rate_limited", resultTime: action.sendTime + 2000 })),
     input_wait: corruptAction(() => true, (action) => (action.resultTime += 10_000)),
     session_end: corruptSession((session) => (session.endReason = "expired")),
     privacy: corruptSession(({ secrets }) => secrets.push("server")),

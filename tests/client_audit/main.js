@@ -17,7 +17,6 @@ const { values: options } = parseArgs({ args: process.argv.slice(3), options: {
   faults: { type: "string", default: FAULT_NAMES.join() },
   "later-fault-count": { type: "string", default: "3" },
   "fault-free-seconds": { type: "string", default: "8" },
-  "safety-only": { type: "boolean" },
   output: { type: "string" },
   input: { type: "string" },
 } });
@@ -36,4 +35,4 @@ for (const name of settings.faultNames) assert.ok(FAULT_NAMES.includes(name), `-
 
 const record = options.input ? v8.deserialize(fs.readFileSync(options.input)) : await new Recorder(settings).recordRun();
 if (options.output) fs.writeFileSync(options.output, v8.serialize(record));
-expectEqual("the verdict", checkRecord(record, options["safety-only"]), { violatedChecks: [], ineffectiveChecks: [] });
+expectEqual("the verdict", checkRecord(record), { violatedChecks: [], ineffectiveChecks: [] });
