@@ -8,3 +8,12 @@
 - **Rejected, by reasoning.** Stopping after two for good: only those two may be cut off.
 - **Tests.** `NodePoolTest.LimitsTheNodesForADistrictThatNoneReaches` and `fixed/nodes/unreachable_district_drains_node_pool.js`.
 - **Cost.** If both moved nodes fail or are cut off, and others are not, the third follows after 20 s instead of 2 s.
+
+## Regression: moves from a stopped shard
+
+- **Found by** an independent model tester of the fix.
+- **Symptom.** One failure stopped a shard and the nodes of another district. That district had no node for 11 to 21 s.
+- **Cause.** The pool ordered two moves from the stopped shard, and counted them against their receiver.
+- **Fix.** An overdue move counts only if its donor has reported since. Otherwise that donor gets no further order.
+- **Tests.** `NodePoolTest.MovesFromAStoppedShardDoNotCountAgainstTheReceiver`, `fixed/nodes/lost_moves_starve_healthy_district.js`.
+- **Cost.** None. The lost move still takes 1 s.

@@ -64,8 +64,8 @@ proto::NodeMoves NodePool::handle_report(ShardId shard, const proto::DistrictRep
   for (const std::uint64_t nonce : report.arrived_nonces()) district.arriving_nodes.erase(nonce);
   const Duration timeout = report.node_count() == 0 ? urgent_arrival_timeout : arrival_timeout;
   std::erase_if(district.arriving_nodes, [&](const auto& entry) {
-    if (now - entry.second < timeout) return false;
-    district.overdue_placement_times.push_back(entry.second);
+    if (now - entry.second.placement_time < timeout) return false;
+    handle_overdue_arrival(district, entry.second);
     return true;
   });
   const auto expire_times = [&](std::vector<Instant>& times, Duration retention) {
@@ -94,7 +94,7 @@ std::map<ShardId, proto::NodeMoves> NodePool::plan_urgent_moves(Instant now) {
 
 std::optional<ShardId> NodePool::place_node(std::uint64_t nonce, Instant now) {
   for (District& district : districts_) {
-    if (district.arriving_nodes.contains(nonce)) return add_arrival(district, nonce, now);
+    if (district.arriving_nodes.contains(nonce)) return add_arrival(district, nonce, {now});
   }
   const auto has_reported = [](const District& district) {
     return district.report_time.has_value();
@@ -104,7 +104,7 @@ std::optional<ShardId> NodePool::place_node(std::uint64_t nonce, Instant now) {
   }
   District* receiver = find_receiver(now, NodeSource::new_node);
   if (receiver == nullptr) return std::nullopt;
-  return add_arrival(*receiver, nonce, now);
+  return add_arrival(*receiver, nonce, {now});
 }
 
 // The shards of a new city start at different times, so the pool's start counts as a report.
@@ -124,9 +124,19 @@ NodePool::District* NodePool::find_receiver(Instant now, NodeSource source) {
   return receiver;
 }
 
-ShardId NodePool::add_arrival(District& district, std::uint64_t nonce, Instant now) {
-  district.arriving_nodes[nonce] = now;
+ShardId NodePool::add_arrival(District& district, std::uint64_t nonce, const Arrival& arrival) {
+  district.arriving_nodes[nonce] = arrival;
   return get_shard(district);
+}
+
+// A donor that has not reported since the move has stopped, so no node dials the receiver.
+void NodePool::handle_overdue_arrival(District& receiver, const Arrival& arrival) {
+  District* donor = arrival.donor ? &districts_[to_number(*arrival.donor)] : nullptr;
+  if (donor == nullptr || donor->report_time > arrival.placement_time)
+    return receiver.overdue_placement_times.push_back(arrival.placement_time);
+  donor->report.set_movable_node_count(0);
+  const auto move = std::ranges::find(receiver.move_times, arrival.placement_time);
+  if (move != receiver.move_times.end()) receiver.move_times.erase(move);
 }
 
 ShardId NodePool::get_shard(const District& district) const {
@@ -151,7 +161,7 @@ void NodePool::add_move(District& donor, District& receiver, Instant now, proto:
   if (receiver.report.node_count() == 0) receiver.move_times.push_back(now);
   proto::Placement& placement = *moves.add_placements();
   placement.set_nonce(++last_nonce_);
-  placement.set_shard(to_number(add_arrival(receiver, last_nonce_, now)));
+  placement.set_shard(to_number(add_arrival(receiver, last_nonce_, {now, get_shard(donor)})));
 }
 
 proto::NodeMoves NodePool::plan_moves(District& donor, Instant now) {

@@ -30,10 +30,15 @@ class NodePool {
   [[nodiscard]] std::optional<ShardId> place_node(std::uint64_t nonce, Instant now);
 
  private:
+  struct Arrival {
+    Instant placement_time;
+    std::optional<ShardId> donor;  // Absent for a node that has asked for its placement.
+  };
+
   struct District {
     proto::DistrictReport report;
     std::optional<Instant> report_time;
-    std::map<std::uint64_t, Instant> arriving_nodes;  // The time of each placement, by nonce.
+    std::map<std::uint64_t, Arrival> arriving_nodes;  // By nonce.
     // These count only while it reports no node. Its replicas may then be unreachable for nodes.
     std::vector<Instant> overdue_placement_times;  // Those nodes still dial it.
     std::vector<Instant> move_times;
@@ -52,7 +57,9 @@ class NodePool {
   [[nodiscard]] District* find_donor(Instant now);
   [[nodiscard]] ShardId get_shard(const District& district) const;
   void add_move(District& donor, District& receiver, Instant now, proto::NodeMoves& moves);
-  [[nodiscard]] ShardId add_arrival(District& district, std::uint64_t nonce, Instant now);
+  [[nodiscard]] ShardId add_arrival(District& district, std::uint64_t nonce,
+                                    const Arrival& arrival);
+  void handle_overdue_arrival(District& receiver, const Arrival& arrival);
   [[nodiscard]] proto::NodeMoves plan_moves(District& donor, Instant now);
 
   std::vector<District> districts_;

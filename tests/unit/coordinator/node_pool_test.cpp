@@ -29,6 +29,7 @@ class NodePoolTest : public testing::Test {
 
   void start_moves(std::uint32_t donor, const proto::NodeMoves& moves) {
     for (const proto::Placement& placement : moves.placements()) {
+      if (donor >= reporting_shard_count) continue;
       --node_counts[donor];
       if (++move_count > lost_move_count) add_arrival(placement.shard(), placement.nonce());
     }
@@ -153,6 +154,17 @@ TEST_F(NodePoolTest, LimitsTheNodesForADistrictThatNoneReaches) {
   EXPECT_EQ(move_count, 4);
   run_for(3s);
   EXPECT_GT(node_counts[3], 0U);
+}
+
+TEST_F(NodePoolTest, MovesFromAStoppedShardDoNotCountAgainstTheReceiver) {
+  node_counts = {2, 2, 2, 6};
+  run_for(1s);
+
+  reporting_shard_count = 3;
+  node_counts[0] = 0;
+  run_for(1500ms);
+
+  EXPECT_EQ(node_counts[0], 1U);
 }
 
 TEST_F(NodePoolTest, SpreadsTheNodesThatJoinedOneDistrictUnlessTheyArePinned) {
