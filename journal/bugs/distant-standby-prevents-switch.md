@@ -9,3 +9,13 @@
   `GatewayControlTest.ClientLeavesACutOffGatewayForAStandbyFarFromTheLeader` for C++.
 - **Not changed.** Such a gateway's own frames still have `is_view_incomplete` at times, since their feed is over 300 ms old.
 - **Cost.** None.
+
+## A third gateway far from the leader
+
+- **Found by** an independent model tester of the fix.
+- **Symptom.** With both of a client's gateways cut off, it dialled the distant third one and dropped it again, for the whole outage.
+- **Cause.** A trial candidate also needed `is_log_stable`.
+- **Fix.** It also becomes the standby if the log has answered it 1.5 s later than both others. The rule above then decides the switch.
+- **Tests.** `fixed/sessions/distant_third_gateway_is_never_chosen.js`, `GatewayControlTest.ClientLeavesTwoCutOffGatewaysForAThirdFarFromTheLeader`.
+- **Cost.** At the end of a log outage, a trial may replace a standby that would have recovered a moment later. The script's two
+  simultaneous cuts took 5.1 s, and its two pauses 3.0 s, in one run each.

@@ -19,6 +19,9 @@ constexpr int round_trips_per_comparison = 4;  // So the pings cost an overloade
 constexpr Duration abandon_timeout = 15s;
 // Longer than an election. The spread and the growing interval limit the dials in a log outage.
 constexpr Duration min_trial_stall = 2s;
+// A gateway far from the leader never reports a stable log. It becomes the standby if the log has
+// answered it this long after both others.
+constexpr Duration min_trial_lead = 1'500ms;
 constexpr Duration trial_spread = 1'500ms;
 constexpr Duration trial_timeout = 3s;
 constexpr Duration max_trial_interval = 15s;
@@ -182,7 +185,8 @@ bool GatewayPair::evaluate_trial(const GatewayConnection& candidate,
     trial_end_time_ = now;
     return false;
   }
-  if (!has_shard || !heartbeat.is_log_stable()) return false;
+  const bool has_lead = get_stall_duration(now) - candidate.get_log_silence() >= min_trial_lead;
+  if (!has_shard || !(heartbeat.is_log_stable() || has_lead)) return false;
   // Otherwise the advice would restore the former standby before the switch.
   chooser_.avoid_gateway(standby_->get_advertised_address(), failure_avoidance);
   policy_.delay_move();

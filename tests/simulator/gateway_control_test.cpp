@@ -110,6 +110,32 @@ TEST(GatewayControlTest, ClientLeavesACutOffGatewayForAStandbyFarFromTheLeader) 
       5s);
 }
 
+TEST(GatewayControlTest, ClientLeavesTwoCutOffGatewaysForAThirdFarFromTheLeader) {
+  WorldBuilder builder = make_uniform_world();
+  const ObjectId character = builder.add_character(make_pose(50, 50), 0);
+  ScriptedCity city(/*seed=*/1, builder.get_world(), {character}, CityOptions{.gateway_count = 3});
+  const Client& client = city.players[0].get_process().get_client();
+  city.wait_until("a standby", [&] { return !client.get_standby_address().empty(); });
+  for (SimulatedHost* gateway : city.gateways) {
+    const std::string address = "ws://" + gateway->get_address();
+    if (address != client.get_active_address() && address != client.get_standby_address())
+      gateway->site = 1;
+  }
+  city.players[0].host->site = 2;
+  city.cluster.get_network().set_round_trip(0, 1, 280ms);
+  city.cluster.run_for(3s);
+
+  for (SimulatedHost* gateway : city.gateways) {
+    if (gateway->site == 1) continue;
+    for (const SimulatedCity::Replica& replica : city.replicas)
+      city.cluster.get_network().block(*gateway, *replica.host);
+  }
+  const std::uint64_t sequence = city.send_action(city.players[0], make_action({}, "dismount {}"));
+  city.wait_until(
+      "the result", [&] { return city.players[0].get_process().find_result(sequence).has_value(); },
+      8s);
+}
+
 // Some clients lose both connections, and dial further gateways that have failed.
 TEST(GatewayControlTest, FailureOfAdjacentGatewaysDelaysNoMoveByFiveSeconds) {
   for (const std::size_t failed_count : {3, 5}) {

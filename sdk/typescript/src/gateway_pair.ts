@@ -66,6 +66,9 @@ const FAILURE_AVOIDANCE = 10_000;
 const MIN_TRIAL_STALL = 2000;
 const TRIAL_SPREAD = 1500;
 const TRIAL_TIMEOUT = 3000;
+// A gateway far from the leader never reports a stable log. It becomes the standby if the log has
+// answered it this long after both others.
+const MIN_TRIAL_LEAD = 1500;
 const MAX_TRIAL_INTERVAL = 15_000;
 const PARALLEL_DIAL_INTERVAL = 400;
 const MAX_PARALLEL_DIAL_COUNT = 4;
@@ -579,7 +582,8 @@ export class GatewayPair implements SocketListener {
       this.#trialEndTime = now;
       return false;
     }
-    if (!hasShard || !heartbeat.isLogStable) return false;
+    const hasLead = this.#getStallDuration(now) - candidate.logSilence >= MIN_TRIAL_LEAD;
+    if (!hasShard || !(heartbeat.isLogStable || hasLead)) return false;
     // Otherwise the advice would restore the former standby before the switch.
     this.#chooser.avoidGateway(this.#standby.advertisedAddress, FAILURE_AVOIDANCE);
     this.#policy.delayMove();
