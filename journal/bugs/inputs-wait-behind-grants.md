@@ -16,3 +16,14 @@
   early group with its grant index, or a new leader would send it twice. That was not built.
 - **Cost.** One receipt for each 16 KiB or more of grants. A grant above 128 KiB waits for a round trip after that part. An action on an
   object that has yet to arrive still waits for it. Peer protocol 5 has `grant_receipt`.
+
+## Regression: slow nodes replaced each other
+
+- **Found by** an independent model tester of the fix.
+- **Symptom.** Two of four nodes received 800 kB/s. After a third failed, there were 28 takeovers in 35 s, and players waited 33 s.
+- **Cause.** The successor's choice ignored the slow links, and a replaced node rejoined as the lightest. A node was also replaced shortly
+  before its grant ended, and one that had got no grant counted as fast.
+- **Fix.** A takeover prefers nodes without a slow link. A node is replaced only if the rest of its grant would take 2.5 s, and only
+  while at most two nodes have had a slow link within a minute.
+- **Tests.** `fixed/nodes/two_slow_nodes_exchange_takeovers.js` (3.8 s in one run), `LongWorkTest.SlowLinksOfAllNodesCauseAtMostTwoReplacements`.
+- **Cost.** From the third slow link on, a node receives its whole grant, however long that takes.

@@ -240,7 +240,7 @@ std::optional<proto::Record> Coordinator::vacate_areas(const Roster& roster,
   }
   if (map.partitions().empty() && is_join_in_progress(now)) return std::nullopt;
 
-  Layout layout = make_layout(roster, now);
+  Layout layout = make_layout(roster, now, /*avoids_slow_links=*/true);
   planner_.reassign_leaves(layout, roster.departing);
   if (map.partitions().empty()) planner_.place_new_nodes(layout);
   return make_record(layout.make_map(map), std::move(takeover));
@@ -292,13 +292,13 @@ bool Coordinator::is_join_in_progress(Instant now) const {
 }
 
 // Completes the load sample if necessary. An empty map gives one new leaf, on the first receiver.
-Layout Coordinator::make_layout(const Roster& roster, Instant now) {
+Layout Coordinator::make_layout(const Roster& roster, Instant now, bool avoids_slow_links) {
   const ShardMetadata& metadata = authority_.get_metadata();
   if (!load_sampler_.is_complete()) load_sampler_.advance(authority_, SIZE_MAX);
 
   Layout layout{intersect_rectangles(from_proto(metadata.definition->bounds()),
                                      get_own_area(*metadata.definition))};
-  add_receivers(roster, layout);
+  add_receivers(roster, avoids_slow_links, layout);
   for (int index = 0; index < std::ssize(load_sampler_.get_areas()); ++index) {
     AreaLoad& area_load = load_sampler_.get_areas()[index];
     Leaf leaf{.area = area_load.area,
@@ -320,7 +320,7 @@ Layout Coordinator::make_layout(const Roster& roster, Instant now) {
   return layout;
 }
 
-void Coordinator::add_receivers(const Roster& roster, Layout& layout) {
+void Coordinator::add_receivers(const Roster& roster, bool avoids_slow_links, Layout& layout) {
   Duration min_round_trip = Duration::max();
   for (const SessionId session : roster.receivers) {
     const Duration round_trip = find_health(session)->get_round_trip();
@@ -331,8 +331,10 @@ void Coordinator::add_receivers(const Roster& roster, Layout& layout) {
       load_sampler_.get_areas(), [](const AreaLoad& area) { return area.player_count > 0; });
   for (const SessionId session : roster.receivers) {
     const Duration excess = find_health(session)->get_round_trip() - min_round_trip;
-    layout.add_node(session, excess > distant_round_trip_excess,
-                    has_players ? slow_nodes_.get_speed(session) : NodeSpeed::normal);
+    NodeSpeed speed = has_players ? slow_nodes_.get_speed(session) : NodeSpeed::normal;
+    if (avoids_slow_links && detector_.has_slow_link(session, authority_.get_metadata()))
+      speed = NodeSpeed::slow;
+    layout.add_node(session, excess > distant_round_trip_excess, speed);
   }
 }
 

@@ -24,8 +24,8 @@ class Coordinator {
                        Duration cpu_wait = {}) {
     detector_.handle_activity(session, activity, cpu_wait);
   }
-  void set_slow_receivers(std::span<const SessionId> sessions) {
-    detector_.set_slow_receivers(sessions, authority_.get_metadata());
+  void set_slow_receivers(const std::map<SessionId, Duration>& remaining_times) {
+    detector_.set_slow_receivers(remaining_times, authority_.get_metadata());
   }
   void handle_disconnect(SessionId session);
   void handle_record_proposed(SessionId session) { detector_.handle_record_proposed(session); }
@@ -66,8 +66,9 @@ class Coordinator {
   [[nodiscard]] std::optional<proto::Record> plan_changes(const Roster& roster, Instant now);
   [[nodiscard]] bool is_join_in_progress(Instant now) const;
 
-  [[nodiscard]] Layout make_layout(const Roster& roster, Instant now);
-  void add_receivers(const Roster& roster, Layout& layout);
+  [[nodiscard]] Layout make_layout(const Roster& roster, Instant now,
+                                   bool avoids_slow_links = false);
+  void add_receivers(const Roster& roster, bool avoids_slow_links, Layout& layout);
   void set_step_cost(const proto::PartitionLoad& load, Leaf& leaf) const;
   void restart_sampling();
   void handle_map_change(Instant now);

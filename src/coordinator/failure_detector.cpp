@@ -23,7 +23,12 @@ constexpr Duration joint_starvation_duration = 900ms;
 constexpr Duration recovery_duration = 3s;
 // A slow link shows about a second after the start of a grant.
 constexpr Duration slow_grant_timeout = 2s;
+// A node that needs less after slow_grant_timeout finishes within a failover's 5 s.
+constexpr Duration min_remaining_grant_time = 2'500ms;
 constexpr Duration slow_link_retention = 60s;
+// A link shows its rate only during a grant. With more slow ones, the untested ones are suspect
+// too.
+constexpr std::size_t max_replaced_slow_link_count = 2;
 
 }  // namespace
 
@@ -79,13 +84,13 @@ void FailureDetector::handle_activity(SessionId session, proto::BusyNotice::Acti
 }
 
 // If every node is slow, a takeover would only send the objects again.
-void FailureDetector::set_slow_receivers(std::span<const SessionId> sessions,
+void FailureDetector::set_slow_receivers(const std::map<SessionId, Duration>& remaining_times,
                                          const ShardMetadata& metadata) {
   std::erase_if(slow_link_times_, [&](const auto& entry) {
     return running_time_ - entry.second > slow_link_retention;
   });
   for (auto& [id, health] : sessions_) {
-    if (std::ranges::count(sessions, id) == 0) {
+    if (!remaining_times.contains(id)) {
       health.slow_grant_start_time.reset();
       continue;
     }
@@ -95,7 +100,8 @@ void FailureDetector::set_slow_receivers(std::span<const SessionId> sessions,
   for (auto& [id, health] : sessions_) {
     if (health.failure ||
         running_time_ - health.slow_grant_start_time.value_or(running_time_) < slow_grant_timeout ||
-        !has_fast_receiver(metadata)) {
+        remaining_times.at(id) < min_remaining_grant_time ||
+        slow_link_times_.size() > max_replaced_slow_link_count || !has_fast_receiver(metadata)) {
       continue;
     }
     spdlog::warn("session {} timed out: its grants wait for a slow link, and another node's don't",
@@ -288,7 +294,7 @@ bool FailureDetector::has_fast_receiver(const ShardMetadata& metadata) const {
   return std::ranges::any_of(sessions_, [&](const auto& entry) {
     const SessionHealth& health = entry.second;
     return !health.failure && health.is_ready() && !health.is_draining() &&
-           !slow_link_times_.contains(metadata.sessions.at(entry.first).node_name());
+           !has_slow_link(entry.first, metadata);
   });
 }
 

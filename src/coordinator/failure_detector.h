@@ -5,7 +5,6 @@
 #include <map>
 #include <optional>
 #include <set>
-#include <span>
 #include <vector>
 
 #include "authority/apply/authority.h"
@@ -63,8 +62,14 @@ class FailureDetector {
   // An activity replaces a heartbeat, but the progress timeout still applies.
   void handle_activity(SessionId session, proto::BusyNotice::Activity activity,
                        Duration cpu_wait = {});
-  // `sessions` are those whose grants now wait for a slow link.
-  void set_slow_receivers(std::span<const SessionId> sessions, const ShardMetadata& metadata);
+  // `remaining_times` has the sessions whose grants now wait for a slow link, with the estimated
+  // time for the unsent part.
+  void set_slow_receivers(const std::map<SessionId, Duration>& remaining_times,
+                          const ShardMetadata& metadata);
+  // Returns whether grants have recently waited for the link of the open session's node.
+  [[nodiscard]] bool has_slow_link(SessionId session, const ShardMetadata& metadata) const {
+    return slow_link_times_.contains(metadata.sessions.at(session).node_name());
+  }
   void handle_disconnect(SessionId session);
   void handle_record_proposed(SessionId session);
   void handle_record_applied(SessionId session);

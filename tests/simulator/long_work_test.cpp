@@ -161,6 +161,16 @@ TEST_F(LongWorkTest, InputsDoNotWaitBehindTheGrantsOfTwoSlowSuccessors) {
   EXPECT_LE(count_new_sessions(), 1U);
 }
 
+// A node that gets no grant never shows that its link is slow.
+TEST_F(LongWorkTest, SlowLinksOfAllNodesCauseAtMostTwoReplacements) {
+  enlarge_containers(16'000);
+  start_city({.node_count = 6});
+  limit_node_downlinks(60'000);
+  city_->find_owner(alice_)->kill();
+  city_->cluster.run_for(40s);
+  EXPECT_LE(count_new_sessions(), 2U);
+}
+
 // The successor needs about 8 s for its grant, and the characters have the highest ids.
 TEST_F(LongWorkTest, PlayersOfALargeTakeoverDoNotWaitForItsOtherObjects) {
   enlarge_containers(16'000);

@@ -52,6 +52,7 @@ void GrantQueue::add_missing_roots(const proto::Attach& attach, const RecentGran
 }
 
 std::string GrantQueue::take_chunk(GrantWindow& window, Instant now) {
+  if (sent_object_count_ == 0) start_time_ = now;
   PendingGrant& grant = grants_.front();
   constexpr std::size_t typical_chunk_root_count = 2'048;
   prefetch_with_data(
@@ -66,6 +67,7 @@ std::string GrantQueue::take_chunk(GrantWindow& window, Instant now) {
     if (unsent_ids_.empty()) start_group(grant);
     encoder_.encode_object(store_.get(unsent_ids_.front()), Access::owner, encoding);
     unsent_ids_.pop_front();
+    ++sent_object_count_;
     chunk.add_bytes(proto::Grant::kObjectsFieldNumber, encoding);
     byte_count += encoding.size();
     if (unsent_ids_.empty() && is_continuation_) break;
@@ -98,6 +100,18 @@ std::string GrantQueue::take_chunk(GrantWindow& window, Instant now) {
   return chunk.take_envelope(proto::FromReplica::kGrantFieldNumber, header);
 }
 
+Duration GrantQueue::estimate_remaining_time(Instant now) const {
+  if (sent_object_count_ == 0) return {};
+  double root_count = 0;
+  for (const PendingGrant& grant : grants_) root_count += static_cast<double>(grant.roots.size());
+  const auto started_count = static_cast<double>(sent_object_count_ + unsent_ids_.size());
+  const double object_count = static_cast<double>(unsent_ids_.size()) +
+                              root_count * started_count / static_cast<double>(started_root_count_);
+  const double duration_s =
+      to_seconds(now - start_time_) * object_count / static_cast<double>(sent_object_count_);
+  return from_seconds(std::min(duration_s, to_seconds(1h)));
+}
+
 // A player's group may overtake others of its record, and then leaves the position unchanged: the
 // node reports it in Attach.higher_grant_roots.
 const Object& GrantQueue::choose_root(PendingGrant& grant) {
@@ -120,6 +134,7 @@ void GrantQueue::start_group(PendingGrant& grant) {
     if (!grant.players.empty() && is_online_player(store_.get(member)))
       sent_players_.insert(member);
     started_roots_.insert(member);
+    ++started_root_count_;
     if (grant.coverage.advanced_roots.contains(member))
       advanced_roots_.push_back(to_number(member));
     if (const auto entry = grant.coverage.unsaved_postponements_us.find(member);

@@ -26,6 +26,8 @@ class GrantQueue {
   // Returns the next serialized FromReplica, and records it in `window`. It ends with the object
   // that reaches chunk_byte_count or the window's size.
   [[nodiscard]] std::string take_chunk(GrantWindow& window, Instant now);
+  // Extrapolates the time for the unsent objects from those that take_chunk has returned.
+  [[nodiscard]] Duration estimate_remaining_time(Instant now) const;
 
  private:
   struct PendingGrant {
@@ -42,6 +44,9 @@ class GrantQueue {
   const ObjectStore& store_;
   ObjectEncoder encoder_;
   std::deque<PendingGrant> grants_;
+  Instant start_time_;  // The time of the first chunk.
+  std::size_t started_root_count_ = 0;
+  std::size_t sent_object_count_ = 0;
   std::deque<ObjectId> unsent_ids_;  // The remainder of the current group.
   proto::Grant group_position_;      // Its `index` and `last_root`.
   bool is_continuation_ = false;     // The previous chunk ended within it.

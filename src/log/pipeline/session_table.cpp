@@ -146,10 +146,11 @@ std::vector<SessionId> SessionTable::collect_sending_sessions() {
   return sessions;
 }
 
-std::vector<SessionId> SessionTable::collect_slow_receivers() const {
-  std::vector<SessionId> sessions;
+std::map<SessionId, Duration> SessionTable::collect_slow_receivers(Instant now) const {
+  std::map<SessionId, Duration> sessions;
   for (const auto& [session, queue] : grant_queues_) {
-    if (grant_windows_.at(session).is_slow()) sessions.push_back(session);
+    if (grant_windows_.at(session).is_slow())
+      sessions[session] = queue.estimate_remaining_time(now);
   }
   return sessions;
 }

@@ -43,8 +43,8 @@ class SessionTable {
   // Returns the sessions of which more bytes of an incomplete message have arrived since the last
   // call. Their heartbeats are queued behind that message.
   [[nodiscard]] std::vector<SessionId> collect_sending_sessions();
-  // Returns the sessions whose grants wait for a slow link.
-  [[nodiscard]] std::vector<SessionId> collect_slow_receivers() const;
+  // Returns the sessions whose grants wait for a slow link, with the estimated time for the rest.
+  [[nodiscard]] std::map<SessionId, Duration> collect_slow_receivers(Instant now) const;
   // Returns the sessions that have attached since the last call.
   [[nodiscard]] std::vector<SessionId> take_new_attachments() {
     return std::exchange(new_attachments_, {});

@@ -154,7 +154,7 @@ Instant LeaderService::poll(Instant now) {
   if (now >= coordinator_.get_next_poll_time()) {
     for (const SessionId session : sessions_.collect_sending_sessions())
       coordinator_.handle_activity(session, proto::BusyNotice::ACTIVITY_SENDING);
-    coordinator_.set_slow_receivers(sessions_.collect_slow_receivers());
+    coordinator_.set_slow_receivers(sessions_.collect_slow_receivers(now));
   }
   if (std::optional<proto::Record> record = coordinator_.poll(now)) {
     proposer_.propose(std::move(*record));
