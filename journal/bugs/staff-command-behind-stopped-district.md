@@ -33,3 +33,16 @@ that shard's objects. An unknown target now waits too (`fixed/console/restarted_
 - **Tests.** `fixed/console/invoke_waits_for_stopped_district.js` and `privileged_player_waits_for_stopped_district.js`.
 - **Cost.** Each blocking action still delays the later ones by 1 s, and by up to 5 s at the start of the outage. An invoke that
   would have outlasted an outage of 5 to 20 s is refused if another operation follows it.
+
+## Regression: an action that needed no stopped shard
+
+- **Found by** an independent model tester of the fix.
+- **Symptom.** During an outage of another shard, an invoke that waited 2 s for a node's restart ended as `UNAVAILABLE`, and used up its key.
+- **Cause.** The node knew only that some shard was stopped.
+- **Fix.** A leader whose route to a target ends at a stopped shard sends the requester's node a `LocateReply`. Only the action that
+  waits for that target ends after 1 s. Queries and searches need only leaders, so one that has waited 5 s during an outage ends too.
+- **Rejected, by reasoning.** 5 s for every action: a district may lack a node for longer. A notice from the shard that has the target:
+  none arrives during that shard's own failover.
+- **Test.** `fixed/console/stopped_district_refuses_unrelated_invoke.js`.
+- **Cost.** A query delays the next operation by 5 s, and a privileged actor that is lent to the stopped district by 20 s. If the
+  tombstones of a target lead through the stopped shard, the requester can't tell that it has left, until a probe has fetched it.

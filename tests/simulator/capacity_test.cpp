@@ -225,6 +225,33 @@ TEST_P(CapacityTest, KnownDefectFourTimesTheGatewaysCapacityExceedsFiveSeconds) 
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest_wait_s, 5), "longest_wait_s");
 }
 
+// Each player sends too rarely for its own counts to show an excess. An action takes 200 ms, so the
+// node serves each of the 20 players once in 4 s.
+TEST_P(CapacityTest, OverloadByPlayersWithLowRatesIsShed) {
+  for (SimulatedHost* node : city_.nodes) node->script_instruction_duration = 100us;
+  for (const Duration interval : {3s, 1s}) {
+    const OpenLoopLoad::Report report = load_->run_load(60s, interval);
+    EXPECT_LE(report.longest_wait_s, 5) << interval / 1ms << " ms";
+    EXPECT_GT(report.result_counts.at(proto::RESULT_OK), 250) << interval / 1ms << " ms";
+  }
+  EXPECT_LE(load_->run_load(15s, /*interval=*/8s).longest_wait_s, 5) << "after the overload";
+  EXPECT_EQ(count_refusals_above_floor(), 0);
+}
+
+// The burst takes one round of 5.7 s, in which the bystander has no turn.
+TEST_P(CapacityTest, PlayerWithoutATurnIsNotRefusedDuringABurst) {
+  for (SimulatedHost* node : city_.nodes) node->script_instruction_duration = 150us;
+  for (const SimulatedCity::Player& player : city_.players | std::views::drop(1))
+    ASSERT_NE(city_.send_action(player, script::make_script_action("work")), 0U);
+  std::vector<std::uint64_t> sequences;
+  for (int count = 0; count < 24; ++count) {
+    city_.cluster.run_for(250ms);
+    sequences.push_back(city_.send_action(city_.players[0], make_action({}, "dismount {}")));
+  }
+  for (const std::uint64_t sequence : sequences)
+    EXPECT_NE(city_.wait_for_result(city_.players[0], sequence), proto::RESULT_RATE_LIMITED);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, CapacityTest, testing::Values(1, 2, 3));
 
 }  // namespace

@@ -200,6 +200,17 @@ void TargetResolver::route_query(proto::TargetQuery query) {
   if (!location.shard) return send_reply(query, proto::TargetReply::STATUS_MISSING, nullptr);
   query.set_tombstone_epoch(to_number(location.epoch));
   send_query(*location.shard, query);
+  if (links_.is_stopped(*location.shard)) report_stopped_shard(query, *location.shard);
+}
+
+void TargetResolver::report_stopped_shard(const proto::TargetQuery& query, ShardId shard) {
+  proto::TargetResolution resolution;
+  resolution.set_shard(query.actor().shard());
+  resolution.set_session(query.actor().session());
+  proto::LocateReply& reply = *resolution.mutable_message()->mutable_locate_reply();
+  reply.set_object(query.recalled_root() != 0 ? query.recalled_root() : query.request().target());
+  reply.set_shard(to_number(shard));
+  deliver_resolution(resolution);
 }
 
 void TargetResolver::deliver_resolution(const proto::TargetResolution& resolution) {

@@ -62,6 +62,8 @@ class TargetResolver {
   void order_return(const proto::TargetQuery& query, const Object& borrower);
   void send_reply(const proto::TargetQuery& query, proto::TargetReply::Status status,
                   const Object* target);
+  // Tells the requester's node that the route to its target ends at the stopped `shard`.
+  void report_stopped_shard(const proto::TargetQuery& query, ShardId shard);
   void send_query(ShardId shard, const proto::TargetQuery& query);
 
   const Authority& authority_;

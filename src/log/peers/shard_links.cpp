@@ -127,11 +127,16 @@ bool ShardLinks::is_unreachable(ShardId shard) {
              (answered_shards_.contains(shard) ? silence_threshold : timeouts.silence_timeout);
 }
 
+bool ShardLinks::is_stopped(ShardId shard) const {
+  const auto entry = pool_.get_links().find(shard);
+  return entry != pool_.get_links().end() &&
+         (fenced_shards_.contains(shard) ||
+          environment_.get_time() - entry->second.message_time >= max_failover_duration);
+}
+
 bool ShardLinks::has_stopped_shard() const {
-  return std::ranges::any_of(pool_.get_links(), [&](const auto& entry) {
-    return fenced_shards_.contains(entry.first) ||
-           environment_.get_time() - entry.second.message_time >= max_failover_duration;
-  });
+  return std::ranges::any_of(pool_.get_links(),
+                             [&](const auto& entry) { return is_stopped(entry.first); });
 }
 
 void ShardLinks::send(ShardId shard, proto::ShardMessage message) {

@@ -47,7 +47,8 @@ class ShardLinks {
   // Dials if necessary. Returns whether the shard is fenced, or has been silent for longer than a
   // leader change or a first dial takes.
   [[nodiscard]] bool is_unreachable(ShardId shard);
-  // Returns whether a linked shard is fenced, or has been silent for longer than a failover.
+  // Returns whether `shard` is linked, and is fenced or has been silent for longer than a failover.
+  [[nodiscard]] bool is_stopped(ShardId shard) const;
   [[nodiscard]] bool has_stopped_shard() const;
   // Drops an import unless request_link returns true, and another message unless can_send does.
   void send(ShardId shard, proto::ShardMessage message);

@@ -17,11 +17,25 @@ namespace nimbara::simulation {
 // The steps between the polls save a backlog in parts.
 class ActionScheduler {
  public:
+  enum class Decision : std::uint8_t { await_turn, run, refuse };
+  // An actor's next action, which has waited for dilation_queue_delay.
+  struct LateAction {
+    ObjectId actor{};
+    std::size_t type_hash = 0;
+    Duration period{};
+    std::int64_t arrival_count = 0;  // The actions that the actor has sent in the last `period`.
+    bool is_refusable = false;
+  };
+
   void start_poll(Instant now);
+  // Call it once for each new action.
+  void record_arrival() { ++recent_growth_; }
+  // Call it once for each action that has its result and was not shed, with its last run's time.
+  void record_completion(ObjectId actor, std::size_t type_hash, Duration duration);
   // Call it after each action that has run. `duration` is the time that it took.
   void record_run(ObjectId actor, Duration duration);
   // A refusal for overload is no part of its actor's share.
-  void record_refusal(Duration duration) { spent_time_ += duration; }
+  void record_refusal(Duration duration);
   [[nodiscard]] bool is_budget_spent() const { return spent_time_ >= time_budget; }
   [[nodiscard]] bool has_deferred_actors() const { return !deferred_ids_.empty(); }
 
@@ -36,8 +50,11 @@ class ActionScheduler {
   void record_queue_delay(Duration delay);
   // True while players' actions wait so long for CPU time that the steps must yield theirs.
   [[nodiscard]] bool is_overloaded() const { return poll_time_ < overload_end_time_; }
-  // Returns how many actions of `actor` have run in the last `period` of the backlog.
-  [[nodiscard]] std::size_t count_recent_runs(ObjectId actor, Duration period) const;
+  [[nodiscard]] Decision decide_late_action(const LateAction& action) const;
+  // Returns the deferred actors if it is time to look for late actions, and otherwise none.
+  [[nodiscard]] std::vector<ObjectId> collect_actors_to_examine();
+  // Call it if the budget has ended that examination.
+  void repeat_examination() { examination_time_ = {}; }
 
  private:
   static constexpr Duration time_budget = 25ms;
@@ -46,6 +63,12 @@ class ActionScheduler {
     ObjectId actor{};
     std::optional<Duration> latest_run_duration;
     Duration spent_time{};
+  };
+
+  struct ActorHistory {
+    std::vector<Instant> completion_times;  // The latest ones, at most max_action_window.
+    std::size_t latest_type_hash = 0;
+    Duration latest_run_duration{};
   };
 
   [[nodiscard]] bool can_continue_turn(ObjectId actor) const;
@@ -59,8 +82,12 @@ class ActionScheduler {
   Turn turn_;
   bool is_turn_interrupted_ = false;  // By the budget. Its actor is the first deferred one.
   Duration mean_run_duration_{};      // Smoothed over the first actions of the turns.
-  // The poll times of each actor's latest runs, at most max_action_window, during a backlog.
-  HashMap<ObjectId, std::vector<Instant>> run_times_;
+  Instant examination_time_;
+  // These cover only the current backlog.
+  HashMap<ObjectId, ActorHistory> histories_;
+  HashMap<std::size_t, Duration> type_durations_;  // The latest run of each type of action.
+  Instant shedding_end_time_;
+  double recent_growth_ = 0;  // Arrivals less completions, with exponential decay.
 };
 
 }  // namespace nimbara::simulation

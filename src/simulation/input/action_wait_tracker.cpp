@@ -9,6 +9,12 @@ constexpr Duration poll_interval = 100ms;
 constexpr Duration save_interval = 2s;
 // The handoff that takes an actor to its target usually follows sooner, and needs no transaction.
 constexpr Duration min_saved_duration = 25ms;
+// By then a probe has found a target that has passed through the stopped shard.
+constexpr Duration unreachable_target_timeout = 1s;
+// Each repeated request renews the report.
+constexpr Duration unreachable_report_lifetime = 2 * poll_interval;
+// Running shards answer a read within a failover.
+constexpr Duration blocking_read_timeout = 5s;
 
 }  // namespace
 
@@ -41,14 +47,22 @@ void ActionWaitTracker::record_operation(ObjectId actor, std::uint64_t sequence)
   highest_sequence = std::max(highest_sequence, sequence);
 }
 
+void ActionWaitTracker::record_unreachable_target(ObjectId target) {
+  for (const auto& [actor, sequence] : operation_sequences_) {
+    Wait* wait = find_blocking_wait(actor);
+    if (wait != nullptr && get_dependency_(actor).target == target)
+      wait->unreachable_end_time = context_.environment.get_time() + unreachable_report_lifetime;
+  }
+}
+
 bool ActionWaitTracker::has_timed_out(ObjectId actor) {
   const Wait* wait = find_next_wait(actor);
   if (wait == nullptr) return false;
-  const auto operation = operation_sequences_.find(actor);
-  const bool is_blocking = context_.has_stopped_shard && operation != operation_sequences_.end() &&
-                           operation->second > get_next_sequence(actor);
-  return context_.environment.get_time() - wait->start_time >=
-         (is_blocking ? blocking_action_timeout : party_timeout);
+  const Instant now = context_.environment.get_time();
+  if (context_.has_stopped_shard && wait->read_start_time <= now - blocking_read_timeout)
+    return true;
+  return now - wait->start_time >=
+         (now < wait->unreachable_end_time ? unreachable_target_timeout : party_timeout);
 }
 
 void ActionWaitTracker::save_wait(ObjectId actor) { save_if_due(actor, min_saved_duration); }
@@ -56,8 +70,13 @@ void ActionWaitTracker::save_wait(ObjectId actor) { save_if_due(actor, min_saved
 std::vector<ObjectId> ActionWaitTracker::poll() {
   std::vector<ObjectId> actors;
   if (waits_.empty() || context_.environment.get_time() < poll_time_) return actors;
-  poll_time_ = context_.environment.get_time() + poll_interval;
+  const Instant now = context_.environment.get_time();
+  poll_time_ = now + poll_interval;
   for (const auto& [actor, waits] : waits_) {
+    if (Wait* wait = find_blocking_wait(actor)) {
+      wait->read_start_time =
+          get_dependency_(actor).is_read ? std::min(wait->read_start_time, now) : Instant::max();
+    }
     if (has_timed_out(actor)) {
       actors.push_back(actor);
     } else {
@@ -78,6 +97,12 @@ ActionWaitTracker::Wait* ActionWaitTracker::find_next_wait(ObjectId actor) {
     return nullptr;
   const auto wait = entry->second.find(get_next_sequence(actor));
   return wait == entry->second.end() ? nullptr : &wait->second;
+}
+
+ActionWaitTracker::Wait* ActionWaitTracker::find_blocking_wait(ObjectId actor) {
+  const auto operation = operation_sequences_.find(actor);
+  Wait* wait = operation == operation_sequences_.end() ? nullptr : find_next_wait(actor);
+  return wait != nullptr && operation->second > get_next_sequence(actor) ? wait : nullptr;
 }
 
 void ActionWaitTracker::save_if_due(ObjectId actor, Duration min_unsaved_duration) {

@@ -2,6 +2,7 @@
 // party, or the actor's loan, may be down. The time is saved in the actor for its next owner.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "simulation/writer/partition_writer.h"
@@ -9,13 +10,18 @@
 namespace nimbara::simulation {
 
 inline constexpr Duration party_timeout = 20s;
-// An action that needs only running shards has its parties by then.
-inline constexpr Duration blocking_action_timeout = 1s;
 
 class ActionWaitTracker {
  public:
-  ActionWaitTracker(SessionContext& context, PartitionWriter& writer)
-      : context_(context), writer_(writer) {}
+  // What an actor's next action waits for.
+  struct Dependency {
+    ObjectId target{};
+    bool is_read = false;  // A query or a search, which needs only the leaders of shards.
+  };
+  using GetDependency = std::function<Dependency(ObjectId actor)>;
+
+  ActionWaitTracker(SessionContext& context, PartitionWriter& writer, GetDependency get_dependency)
+      : context_(context), writer_(writer), get_dependency_(std::move(get_dependency)) {}
 
   // Does nothing if the action with `sequence` waits already.
   void start_wait(ObjectId actor, std::uint64_t sequence);
@@ -27,8 +33,10 @@ class ActionWaitTracker {
     operation_sequences_.erase(actor);
   }
   // An operation, such as a ban, is independent of the actions before it, but applies after them.
-  // While a shard is stopped, those therefore time out after blocking_action_timeout.
+  // So those time out early if they wait for a stopped shard.
   void record_operation(ObjectId actor, std::uint64_t sequence);
+  // Call it whenever a leader has located `target` in a stopped shard.
+  void record_unreachable_target(ObjectId target);
 
   // Both concern the actor's next action.
   [[nodiscard]] bool has_timed_out(ObjectId actor);
@@ -45,14 +53,19 @@ class ActionWaitTracker {
   struct Wait {
     Instant start_time;
     Instant save_time;
+    Instant read_start_time = Instant::max();  // Only of an action that blocks an operation.
+    Instant unreachable_end_time;              // Likewise; the expiry of the latest report.
   };
 
   [[nodiscard]] std::uint64_t get_next_sequence(ObjectId actor) const;
   [[nodiscard]] Wait* find_next_wait(ObjectId actor);
+  // Returns the wait of the actor's next action if an operation is queued behind that.
+  [[nodiscard]] Wait* find_blocking_wait(ObjectId actor);
   void save_if_due(ObjectId actor, Duration min_unsaved_duration);
 
   SessionContext& context_;
   PartitionWriter& writer_;
+  GetDependency get_dependency_;
   std::map<ObjectId, std::map<std::uint64_t, Wait>> waits_;  // By actor and sequence.
   std::map<ObjectId, std::uint64_t> operation_sequences_;    // The highest of each actor.
   Instant poll_time_;

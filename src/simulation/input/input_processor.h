@@ -36,6 +36,7 @@ class InputProcessor {
   // Both return false if they concern no character of this partition.
   bool handle_input(proto::Input& input);
   bool handle_target_reply(const proto::TargetReply& reply);
+  void record_unreachable_target(ObjectId id) { wait_tracker_.record_unreachable_target(id); }
   // Runs the waiting actions whose parties have arrived, and repeats the due requests of the rest.
   // Then it runs deferred actions, within the time budget.
   void retry_waiting_actions();
@@ -85,11 +86,13 @@ class InputProcessor {
   void run_actions(ObjectId id, Controller& controller, const proto::TargetReply* reply,
                    bool is_admitted = false);
   [[nodiscard]] Duration get_queue_delay(const proto::Input::Action& action) const;
-  // Call it when the character's first action starts. Returns whether it is refused for overload.
-  [[nodiscard]] bool decide_shedding(ObjectId id, const Controller& controller);
+  // For the character's first action, before it starts.
+  [[nodiscard]] ActionScheduler::Decision decide_shedding(ObjectId id,
+                                                          const Controller& controller);
   // Returns whether the first action of a locked character has timed out.
   bool await_unlock(ObjectId id, const Controller& controller);
   void erase_waits(ObjectId id);
+  [[nodiscard]] ActionWaitTracker::Dependency get_dependency(ObjectId id) const;
   // Returns false if the action must wait for a party.
   bool resolve_parties(ObjectId id, const Controller& controller, game::ParsedAction& parsed,
                        const proto::TargetReply* reply);
@@ -123,7 +126,8 @@ class InputProcessor {
   Duration game_clock_lead_{};
   ActionScheduler scheduler_;
   std::map<ObjectId, TargetWait> waits_;  // By character.
-  ActionWaitTracker wait_tracker_{context_, writer_};
+  ActionWaitTracker wait_tracker_{context_, writer_,
+                                  std::bind_front(&InputProcessor::get_dependency, this)};
   LoginRunner logins_{context_, writer_, scripts_};
   TargetPrefetcher prefetcher_{context_, writer_, scripts_.get_actions(), controllers_};
 };

@@ -14,6 +14,8 @@
 namespace nimbara::simulation {
 namespace {
 
+using Decision = ActionScheduler::Decision;
+
 // The leader adds slack for the age of saved positions; the rule decides on the current ones.
 std::uint32_t get_max_request_distance(const proto::WorldDefinition& definition) {
   constexpr double max_distance = std::numeric_limits<std::uint32_t>::max();
@@ -49,6 +51,11 @@ bool is_operation(const Object& character, const proto::Input::Action& action) {
          (character.layers == 0 ||
           game::parse_action(character.id, action.action(), /*is_privileged=*/true)
               .action.has_staff());
+}
+
+std::size_t hash_action_type(const proto::Action& action) {
+  return action.has_script() ? std::hash<std::string>{}(action.script().name())
+                             : static_cast<std::size_t>(action.type_case());
 }
 
 // Sets parsed.refusal and returns true if the actor's next action has timed out.
@@ -89,6 +96,12 @@ void InputProcessor::retry_waiting_actions() {
   for (const ObjectId id : wait_tracker_.poll())
     run_actions(id, controllers_.at(id), nullptr, /*is_admitted=*/true);
   prefetcher_.poll();
+  // A round of turns may last longer than an action may wait.
+  for (const ObjectId id : scheduler_.collect_actors_to_examine()) {
+    if (const auto entry = controllers_.find(id); entry != controllers_.end())
+      run_actions(id, entry->second, nullptr);
+    if (scheduler_.is_budget_spent()) return scheduler_.repeat_examination();
+  }
   while (const std::optional<ObjectId> id = scheduler_.take_deferred_actor()) {
     if (const auto entry = controllers_.find(*id); entry != controllers_.end())
       run_actions(*id, entry->second, nullptr, /*is_admitted=*/true);
@@ -168,6 +181,7 @@ void InputProcessor::accept_action(const Object& character, Controller& controll
     numbers[sequence] = context_.event_barriers.get_next_number();
     if (is_operation(character, action)) wait_tracker_.record_operation(id, sequence);
   }
+  if (!controller.actions.contains(sequence)) scheduler_.record_arrival();
   proto::Input::Action& queued =
       *controller.actions.try_emplace(sequence, std::move(input)).first->second.mutable_action();
   queued.set_acknowledged_sequence(std::max(queued.acknowledged_sequence(), acknowledged_sequence));
@@ -190,8 +204,10 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     const bool is_locked = writer_.is_locked(character);
     if (is_locked && !await_unlock(id, controller)) return suspend_wait(id);
     const bool has_started = waits_.contains(id) || scripts_.get_actions().has_waiting_action(id);
-    if (!is_admitted && !has_started && !scheduler_.admit_actor(id)) return;
-    const bool is_shed = !has_started && decide_shedding(id, controller);
+    const Decision decision = has_started ? Decision::await_turn : decide_shedding(id, controller);
+    const bool skips_turn = decision != Decision::await_turn && !scheduler_.is_budget_spent();
+    if (!is_admitted && !has_started && !skips_turn && !scheduler_.admit_actor(id)) return;
+    const bool is_shed = decision == Decision::refuse;
     game::ParsedAction parsed =
         action.is_rate_limited() || is_shed
             ? game::ParsedAction{.name = "rate_limited", .refusal = proto::RESULT_RATE_LIMITED}
@@ -220,6 +236,7 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
       if (wait_tracker_.has_timed_out(id)) continue;  // Under its former owners.
       return;
     }
+    if (!is_shed) scheduler_.record_completion(id, hash_action_type(parsed.action), duration);
     if (is_overdue) writer_.mark_overdue();
     if (Slot{action.due_slot()} > context_.get_current_slot()) writer_.request_notice();
     // The next action may run before refresh_character.
@@ -238,27 +255,39 @@ Duration InputProcessor::get_queue_delay(const proto::Input::Action& action) con
 }
 
 // The slowest clock frees the steps' time, but doesn't reduce the actions that players send. Only a
-// refusal then bounds the wait of an actor that keeps sending more than its turns serve. A burst
-// has no recent arrivals, and is served whole. Operators pace their own actions.
-bool InputProcessor::decide_shedding(ObjectId id, const Controller& controller) {
+// refusal then bounds the waits. Operators pace their own actions.
+Decision InputProcessor::decide_shedding(ObjectId id, const Controller& controller) {
   const proto::Input::Action& action = controller.actions.begin()->second.action();
-  if (action.is_privileged() || scheduler_.get_backlog_duration() == Duration{}) return false;
+  if (action.is_privileged() || scheduler_.get_backlog_duration() == Duration{})
+    return Decision::await_turn;
   const Duration delay = std::min(get_queue_delay(action), scheduler_.get_backlog_duration());
   scheduler_.record_queue_delay(delay);
-  const bool is_clock_at_floor = step_interval_ >= context_.step_duration * max_slot_count_per_step;
-  if (delay < input_timing.max_queue_delay || !is_clock_at_floor) return false;
+  if (delay < input_timing.dilation_queue_delay) return Decision::await_turn;
   const Duration period = delay / 2;
   const auto arrival_count = std::ranges::count_if(controller.actions, [&](const auto& entry) {
     return get_queue_delay(entry.second.action()) < period;
   });
-  // Equal rates can differ by one within a period.
-  return std::cmp_greater(arrival_count, scheduler_.count_recent_runs(id, period) + 1);
+  const bool is_clock_at_floor = step_interval_ >= context_.step_duration * max_slot_count_per_step;
+  return scheduler_.decide_late_action(
+      {.actor = id,
+       .type_hash = hash_action_type(
+           game::parse_action(id, action.action(), /*is_privileged=*/false).action),
+       .period = period,
+       .arrival_count = arrival_count,
+       .is_refusable = is_clock_at_floor && delay >= input_timing.max_queue_delay});
 }
 
 // Every queued action needs the character, so their timeouts run concurrently.
 bool InputProcessor::await_unlock(ObjectId id, const Controller& controller) {
   for (const auto& [sequence, input] : controller.actions) wait_tracker_.start_wait(id, sequence);
   return wait_tracker_.has_timed_out(id);
+}
+
+ActionWaitTracker::Dependency InputProcessor::get_dependency(ObjectId id) const {
+  if (const auto wait = waits_.find(id); wait != waits_.end()) return {wait->second.target};
+  const ScriptJob* job = scripts_.get_jobs().find_job(JobType::action, id);
+  if (job == nullptr) return {};
+  return {job->get_awaited_object(), job->is_waiting_for_query() || job->is_waiting_for_search()};
 }
 
 bool InputProcessor::resolve_parties(ObjectId id, const Controller& controller,

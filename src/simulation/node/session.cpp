@@ -98,6 +98,10 @@ void Session::dispatch_message(proto::FromReplica& message) {
     case proto::FromReplica::kTargetReply:
       handle_target_reply(message.target_reply());
       break;
+    case proto::FromReplica::kLocateReply:  // A node gets it only for a target in a stopped shard.
+      for (auto& [id, partition] : partitions_)
+        partition.record_unreachable_target(ObjectId{message.locate_reply().object()});
+      break;
     case proto::FromReplica::kKeyReply:
       context_.scripts.remember_key_owner(message.key_reply().key(),
                                           ObjectId{message.key_reply().object()});
