@@ -8,3 +8,17 @@
   those of one staff character by their action sequence.
 - **Test.** The tester's script failed before and passes now. It runs the program of 0.5.0, so the repository has no
   copy of it.
+
+## An unban that was still in an outbox
+
+- **Found by** an independent model tester of upgrades.
+- **Symptom.** The same, if the district was down. It reported the character before it had imported the unban.
+- **Fix.** Shard 0 queries no character for a new row while it has such a command for it. Another shard holds back a new
+  command until its own stored one is imported.
+- **Wrong guess.** That this would suffice. With two staff characters, both commands waited for the row, and the ban had
+  arrived first. A stored command now precedes those of every other staff character.
+- **Still open.** An unban of in-game staff in a third district's outbox, and a ban from another district. The console's
+  character is in shard 0 from this release on. Shard 0 would have to hear from every district before each new row, and no
+  stored or imported user could log in while any district is down. A row that remembers its last command would
+  avoid that, but needs a new field, and was not tried.
+- **Test.** `StoredCommandsTest`

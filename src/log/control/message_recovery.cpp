@@ -1,6 +1,8 @@
 #include "log/control/message_recovery.h"
 
 #include "authority/apply/message_router.h"
+#include "log/districts/stored_commands.h"
+#include "protocol/codec/accounts.h"
 #include "protocol/game.pb.h"
 
 namespace nimbara::shard {
@@ -16,6 +18,10 @@ void MessageRecovery::handle_applied(const proto::Record& record, const ApplyRes
     is_record_pending_ = false;
     // Only the exhaustion of the log's ids rejects the record, so a repetition would not help.
     if (result.verdict != proto::VERDICT_ACCEPTED) can_open_account_ = false;
+  }
+  if ((record.has_recover_messages() || record.has_release_entries()) &&
+      std::exchange(has_deferred_commands_, false)) {
+    queue_target(user_directory_id);
   }
   for (const MessageId id : result.undeliverable_messages) {
     queue_target(ObjectId{store_.get_messages().at(id)->target()});
@@ -38,7 +44,7 @@ void MessageRecovery::propose_recovery() {
     routes.erase(target);
     last_target_ = target;
     if (store_.has_root(target) || !store_.get_message_table().has_target(target)) continue;
-    for (const auto& queued : store_.get_message_table().collect_queue(target, free_count)) {
+    for (const auto& queued : select_messages(target, free_count)) {
       if (needs_new_account(*store_.get_messages().at(queued.id))) {
         if (!can_open_account_) continue;
         recovery.mutable_new_account()->set_kind(proto::KIND_ACCOUNT);
@@ -55,6 +61,27 @@ void MessageRecovery::propose_recovery() {
   }
   is_record_pending_ = !recovery.messages().empty();
   if (is_record_pending_) proposer_.propose(std::move(record));
+}
+
+// A command for shard 0 waits until the shard of its character has imported the stored ones.
+std::vector<MessageTable::QueuedMessage> MessageRecovery::select_messages(ObjectId target,
+                                                                          std::size_t max_count) {
+  if (target != user_directory_id)
+    return store_.get_message_table().collect_queue(target, max_count);
+  auto commands = store_.get_message_table().collect_queue(target);
+  const auto get_character = [&](const MessageTable::QueuedMessage& queued) {
+    return get_command_target(*store_.get_messages().at(queued.id));
+  };
+  std::set<ObjectId> characters;
+  for (const auto& queued : commands) {
+    if (const ObjectId id = get_character(queued); !store_.has_root(id)) characters.insert(id);
+  }
+  const std::set<ObjectId> deferred = select_stored_command_targets(authority_, characters);
+  has_deferred_commands_ = !deferred.empty();
+  std::erase_if(commands,
+                [&](const auto& queued) { return deferred.contains(get_character(queued)); });
+  if (commands.size() > max_count) commands.resize(max_count);
+  return commands;
 }
 
 // A full account refuses a message, and so becomes its sender. An empty one accepts any message.

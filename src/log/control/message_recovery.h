@@ -20,6 +20,8 @@ class MessageRecovery {
 
  private:
   void propose_recovery();
+  [[nodiscard]] std::vector<MessageTable::QueuedMessage> select_messages(ObjectId target,
+                                                                         std::size_t max_count);
   [[nodiscard]] bool needs_new_account(const proto::Message& message) const;
 
   const Authority& authority_;
@@ -29,6 +31,7 @@ class MessageRecovery {
   ObjectId last_target_{};  // Targets take turns.
   bool can_open_account_ = true;
   bool is_record_pending_ = false;
+  bool has_deferred_commands_ = false;
 };
 
 // Sets status.recovery_accounts.

@@ -1,23 +1,18 @@
 #include "log/directory/character_reporter.h"
 
+#include "log/districts/stored_commands.h"
 #include "protocol/codec/accounts.h"
 #include "protocol/codec/districts.h"
 
 namespace nimbara::shard {
 namespace {
 
-bool is_command_for(ObjectId character, const proto::Message& message) {
-  proto::MessagePayload payload;
-  return payload.ParseFromString(message.payload()) && is_user_command(payload.staff().command()) &&
-         !payload.staff().has_result() && ObjectId{payload.staff().target()} == character;
-}
-
 // Returns whether this shard has yet to pass a command for `character` on to shard 0.
 bool has_unforwarded_command(const Authority& authority, ObjectId character) {
   const ObjectStore& store = authority.get_store();
   const auto has_command = [&](ObjectId target) {
     return std::ranges::any_of(store.get_message_table().collect_queue(target), [&](auto queued) {
-      return is_command_for(character, *store.get_messages().at(queued.id));
+      return get_command_target(*store.get_messages().at(queued.id)) == character;
     });
   };
   const ShardMetadata& metadata = authority.get_metadata();
@@ -26,10 +21,24 @@ bool has_unforwarded_command(const Authority& authority, ObjectId character) {
   for (const auto& [key, forwarded] : metadata.transfers.forwarded_messages) {
     if (key.destination != directory_shard) break;
     if (ObjectId{forwarded->message().target()} == user_directory_id &&
-        is_command_for(character, forwarded->message()))
+        get_command_target(forwarded->message()) == character)
       return true;
   }
   return has_command(user_directory_id);
+}
+
+// A shard would report a character for a new row before it has imported that character's commands.
+void remove_premature_entries(const Authority& authority, proto::CharacterQuery& query) {
+  std::set<ObjectId> characters;
+  for (const proto::CharacterQuery::Entry& entry : query.entries()) {
+    if (!entry.has_copy()) characters.insert(ObjectId{entry.character()});
+  }
+  const std::set<ObjectId> targets = select_stored_command_targets(authority, characters);
+  auto& entries = *query.mutable_entries();
+  const auto is_premature = [&](const proto::CharacterQuery::Entry& entry) {
+    return targets.contains(ObjectId{entry.character()});
+  };
+  entries.erase(std::remove_if(entries.begin(), entries.end(), is_premature), entries.end());
 }
 
 }  // namespace
@@ -52,7 +61,8 @@ void CharacterReporter::handle_applied(const ApplyResult& result) {
 
 Instant CharacterReporter::poll(Instant now) {
   const proto::WorldDefinition& definition = *authority_.get_metadata().definition;
-  const proto::CharacterQuery query = users_.advance_users(now);
+  proto::CharacterQuery query = users_.advance_users(now);
+  remove_premature_entries(authority_, query);
   if (!query.entries().empty()) {
     handle_query(query);
     proto::ShardMessage message;

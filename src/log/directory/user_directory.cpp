@@ -39,10 +39,15 @@ bool can_apply_command(const proto::UserRow& row, const Staff& staff) {
          !(staff.command().has_undelete() && target != nullptr && target->deletion().is_pending());
 }
 
-// A command that a release up to 0.5.0 has sent to its target arrives after later ones.
-bool is_earlier_command(const Staff& staff, const Staff& other) {
-  return staff.actor() != 0 && staff.actor() == other.actor() &&
-         staff.action_sequence() < other.action_sequence();
+// A command that a release up to 0.5.0 has sent to its target arrives after later ones. That target
+// is then its sender.
+bool is_earlier_command(const auto& command, const auto& other) {
+  const auto is_stored = [](const auto& entry) {
+    return entry.staff.actor() != 0 && entry.staff.actor() != entry.message->sender();
+  };
+  if (command.staff.actor() != 0 && command.staff.actor() == other.staff.actor())
+    return command.staff.action_sequence() < other.staff.action_sequence();
+  return is_stored(command) && !is_stored(other);
 }
 
 proto::Record make_record(proto::ChangeUser change) {
@@ -268,7 +273,7 @@ std::optional<proto::ChangeUser> UserDirectory::apply_next_command(const Account
   for (const MessageId id : job.commands) {
     Command command = read_command(id);
     if (can_apply_command(state.row, command.staff) &&
-        (next.message == nullptr || is_earlier_command(command.staff, next.staff))) {
+        (next.message == nullptr || is_earlier_command(command, next))) {
       next = std::move(command);
     }
   }
