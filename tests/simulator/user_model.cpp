@@ -127,7 +127,9 @@ class UserModel {
       const proto::UserState previous = std::exchange(user_states_[id], state.user());
       if (previous.approved_nonce() != state.user().approved_nonce())
         user.approved_characters.insert(id);
-      if (previous.replaced_login_epoch() == state.user().replaced_login_epoch()) continue;
+      // A login also records that it has replaced a session of its own character.
+      if (has_login || previous.replaced_login_epoch() == state.user().replaced_login_epoch())
+        continue;
       ++report_.replacement_count;
       expect(user.approved_characters.size() > user.approved_characters.count(id),
              "the session of character {} is replaced without an approved login", to_number(id));
