@@ -18,14 +18,27 @@ void set_guest_name(Transaction& transaction, const Object& character) {
   transaction.set_state(character.id, state);
 }
 
+void try_set_state(Transaction& transaction, const proto::ControllerState& state) {
+  try {
+    transaction.set_state(transaction.get_actor_id(), state);
+  } catch (const Refusal&) {  // NOLINT(bugprone-empty-catch): a full section must not stop a login.
+  }
+}
+
+// The former session may resume only after the new one has ended.
+void record_replacement(Transaction& transaction) {
+  const Object character = transaction.get_actor();
+  if (character.data->input().login_nonce() == 0 || character.is_lent()) return;
+  proto::ControllerState state = get_controller_state(*character.data);
+  state.mutable_user()->set_replaced_login_epoch(character.data->input().login_epoch());
+  try_set_state(transaction, state);
+}
+
 // An arrival in the queue is a world time.
 void consume_queue_position(Transaction& transaction, const Object& character) {
   proto::ControllerState state = get_controller_state(*character.data);
   state.mutable_user()->set_queue_arrival(transaction.get_world_time_us());
-  try {
-    transaction.set_state(character.id, state);
-  } catch (const Refusal&) {  // NOLINT(bugprone-empty-catch): a full section must not stop a login.
-  }
+  try_set_state(transaction, state);
 }
 
 void end_login(Transaction& transaction, std::uint64_t ticket) {
@@ -42,6 +55,7 @@ void end_login(Transaction& transaction, std::uint64_t ticket) {
 }  // namespace
 
 void log_in(Transaction& transaction, std::uint64_t nonce, bool is_service, std::uint64_t ticket) {
+  record_replacement(transaction);
   const Object character = transaction.get_actor();
   transaction.change_login(nonce, ticket);
   if (character.is_lent()) return;  // It is online already.
