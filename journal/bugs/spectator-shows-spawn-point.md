@@ -7,3 +7,5 @@
 - **Fix.** Such frames are incomplete. Area events wait for the target, and otherwise end in a gap flag.
 - **Test.** `spectator_shows_spawn_as_complete.js`.
 - **Cost.** The flag stays while a service spectates an object that no longer exists.
+- **Regression.** An independent model tester found that the events also waited for a target that had logged out, and
+  delayed the service's own events by 2 s. They no longer do. Test: `spectated_logout_delays_events.js`.

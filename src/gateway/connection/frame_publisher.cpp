@@ -236,7 +236,7 @@ void FramePublisher::send_frame(FramePlan plan, const Object& character, FrameSc
   // An item that moves between the two must not show in both.
   if (!plan.is_throttled || frame.has_private_change())
     private_view_.write_inspection(character, context_.feeds.links, plan.is_throttled, frame);
-  events_.write_events(character, *viewpoint_, frame);
+  events_.write_events(character, *viewpoint_, spectator_.is_target_offline(), frame);
   const ShardId shard = lookup_.get_shard();
   const std::uint32_t rate = context_.feeds.scheduler.get_clock_rate_permille(
       shard, character.pose.position, context_.feeds.world.get_last_partition(character));

@@ -19,7 +19,8 @@ class SessionEvents {
   // Call it before each round. It sends requests to the log.
   void prepare_round(const Object& character, const Object& viewpoint,
                      std::span<const ShardId> nearby_shards);
-  void write_events(const Object& character, const Object& viewpoint, proto::Frame& frame);
+  void write_events(const Object& character, const Object& viewpoint, bool is_target_offline,
+                    proto::Frame& frame);
 
  private:
   // The fetch of a part of the viewpoint's route that no frame has shown.

@@ -300,7 +300,10 @@ AudienceRelation EventDelivery::find_relation(const EventWindow::Entry& entry,
   if (is_named) return inside;
   // Until the target has arrived, the viewpoint is the spectator's own character.
   const ObjectId spectated_id = memberships_.get_spectated_id();
-  if (spectated_id != ObjectId{} && spectated_id != listener.viewpoint.object.id) return pending;
+  if (spectated_id != ObjectId{} && spectated_id != listener.viewpoint.object.id &&
+      !listener.is_target_offline) {
+    return pending;
+  }
   return listener.has_controller_sections ? positions_.find_relation(entry, listener.viewpoint)
                                           : pending;
 }

@@ -22,6 +22,7 @@ struct Listener {
   bool has_controller_sections = true;  // Without them neither copy proves anything.
   std::span<const ShardId> shards;      // From EventShards.
   bool has_former_shards = false;       // `shards` has one that the viewpoint has left.
+  bool is_target_offline = false;       // So the viewpoint is the spectator's own character.
 };
 
 // It queues nothing: a client that can't take events now reads them from the store later. The

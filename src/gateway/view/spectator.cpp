@@ -20,4 +20,9 @@ bool Spectator::is_awaiting_target() const {
   return target_ != ObjectId{} && !world_.get_store().contains(target_);
 }
 
+bool Spectator::is_target_offline() const {
+  const Object* target = target_ == ObjectId{} ? nullptr : world_.get_store().find(target_);
+  return target != nullptr && !target->has_pose;
+}
+
 }  // namespace nimbara::gateway

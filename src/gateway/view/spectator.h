@@ -14,6 +14,8 @@ class Spectator {
   [[nodiscard]] const Object& follow_target(const Object& character);
   // Whether the latest follow_target returned `character` because the target is yet to arrive.
   [[nodiscard]] bool is_awaiting_target() const;
+  // Whether it returned `character` because the target has no pose.
+  [[nodiscard]] bool is_target_offline() const;
 
  private:
   MirroredWorld& world_;
