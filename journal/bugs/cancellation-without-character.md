@@ -1,10 +1,12 @@
-# A cancelled login can keep its slot (open)
+# A cancelled login kept its slot
 
 - **Found by** an independent model tester of the clients.
-- **Symptom.** For 45 s if its gateway has just failed, and for 10 s during a redirect.
-- **Cause.** In the first case the new gateway does not know the character yet, and the session ends with the
-  connection. In the second the client has no connection for its logout.
-- **Not attempted,** for lack of time. The gateway would need a pending cancellation by account that outlives the
-  connection, and the libraries would have to finish the dial before they end the session.
-- **Tests.** `cancel_after_gateway_failure_keeps_slot.js` and `cancel_during_redirect_keeps_slot.js`, which are expected
-  to fail.
+- **Symptom.** For 45 s if its gateway had just failed, and for 10 s during a redirect.
+- **Cause.** In the first case the new gateway did not know the character yet, and the session ended with the
+  connection. In the second the client had no connection for its logout.
+- **Fix.** The gateway looks up the character after the connection has ended, and then cancels the login's nonce. A library
+  that has sent a hello and has no usable connection finishes its next dial, and sends the cancellation there.
+- **Rejected.** Freeing the slot at the redirect, which would send every redirected login back to the queue.
+- **Cost.** Such a `logout` ends the session after that dial, or after 5 s, instead of at once.
+- **Limit.** A cancellation is not confirmed. If it crosses the redirect on the wire, the slot is still free only after 10 s.
+- **Tests.** `cancel_after_gateway_failure_keeps_slot.js` and `cancel_during_redirect_keeps_slot.js`

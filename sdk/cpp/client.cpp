@@ -553,8 +553,9 @@ void Client::inspect(ObjectId holder) {
 
 void Client::logout() {
   if (!is_logged_in()) {
-    session_->send_logout(/*is_immediate=*/true);
-    session_->end_session(SessionEndReason::logged_out, "the login was cancelled");
+    if (!session_->logout_deadline_)
+      session_->logout_deadline_ = session_->environment_.get_time() + logout_timeout;
+    session_->gateways_.cancel_login();
   } else if (!session_->logout_deadline_) {
     session_->logout_deadline_ = session_->environment_.get_time() + logout_timeout;
     session_->request_logout();

@@ -55,6 +55,15 @@ void GatewayPair::send_message(proto::ToGateway message) {
   if (active_) active_->send_message(std::move(message));
 }
 
+void GatewayPair::cancel_login() {
+  is_cancelling_ = true;
+  if (has_sent_hello_ && (!active_ || !active_->is_connected() || is_redirected_)) return;
+  proto::ToGateway message;
+  message.mutable_logout()->set_is_immediate(true);
+  send_message(std::move(message));
+  listener_.end_session(SessionEndReason::logged_out, "the login was cancelled");
+}
+
 void GatewayPair::close_connections() {
   is_closed_ = true;
   close_parallel_dials();
@@ -81,6 +90,7 @@ void GatewayPair::handle_connect(ConnectionId connection) {
   if (active_ && active_->get_id() == connection) {
     send_hello(*active_);
     if (proof_) activate_connection(*active_);
+    if (is_cancelling_) cancel_login();
   }
 }
 
@@ -159,6 +169,7 @@ proto::ToGateway GatewayPair::make_hello() const {
 }
 
 void GatewayPair::send_hello(GatewayConnection& connection) {
+  has_sent_hello_ = true;
   connection.mark_connected();
   connection.restart_timeout();
   connection.send_message(make_hello());

@@ -37,6 +37,8 @@ class GatewayPair {
 
   // Sends on the active connection, if there is one.
   void send_message(proto::ToGateway message);
+  // Ends the session once a gateway has been sent the cancellation, or if none has had a hello.
+  void cancel_login();
   // Final: nothing is dialled afterwards.
   void close_connections();
   void set_poll_interval(Duration interval) { policy_.set_poll_interval(interval); }
@@ -115,6 +117,8 @@ class GatewayPair {
   Instant parallel_dial_time_;   // The earliest time of the next one.
   RedundantConnection redundant_{environment_};
   bool is_closed_ = false;
+  bool has_sent_hello_ = false;
+  bool is_cancelling_ = false;
   bool accepts_redirect_ = true;
   bool is_redirected_ = false;              // The active gateway closes the connection next.
   Instant candidate_time_;                  // The time of the next search for a better standby.

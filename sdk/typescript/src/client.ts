@@ -336,16 +336,15 @@ export class Client extends Emitter<ClientEvents> {
 
   /** Ends the session after the results of its actions, or after 5 s. */
   async logout(): Promise<void> {
-    if (!this.isLoggedIn) {
-      this.#sendRequest({ case: "logout", value: { isImmediate: true } });
-      this.#endSession("logged_out", "the login was cancelled");
-    } else if (this.#logoutState === "none") {
+    if (!this.#hasEnded && this.#logoutState === "none") {
+      clearTimeout(this.#timer);
       this.#timer = setTimeout(() => {
         this.#sendRequest({ case: "logout", value: { isImmediate: true } });
         this.#endSession("logged_out", "the logout was not confirmed in time");
       }, LOGOUT_TIMEOUT_MS);
       this.#logoutState = "due";
-      this.#requestLogout();
+      if (this.isLoggedIn) this.#requestLogout();
+      else this.#gateways.cancelLogin();
     }
     await this.ended;
   }

@@ -106,6 +106,8 @@ export class GatewayPair implements SocketListener {
   #parallelDialCount = 0; // In the present silence.
   #parallelDialTime = 0; // The earliest time of the next one.
   #isClosed = false;
+  #hasSentHello = false;
+  #isCancelling = false;
   #lastSocketError?: string;
   // Not a secret. The time keeps it unique in a game that seeds Math.random.
   readonly #loginId = (Math.random() * 2 ** 32 + Date.now()) >>> 0;
@@ -164,6 +166,14 @@ export class GatewayPair implements SocketListener {
     this.#active?.sendRequest(request);
   }
 
+  /** Ends the session once a gateway has been sent the cancellation, or if none has had a hello. */
+  cancelLogin(): void {
+    this.#isCancelling = true;
+    if (this.#hasSentHello && (!this.#active?.isConnected || this.#isRedirected)) return;
+    this.sendRequest({ case: "logout", value: { isImmediate: true } });
+    this.#listener.endSession("logged_out", "the login was cancelled");
+  }
+
   /** Final: nothing is dialled afterwards. */
   closeConnections(): void {
     this.#isClosed = true;
@@ -177,7 +187,9 @@ export class GatewayPair implements SocketListener {
   handleConnect(connection: GatewayConnection): void {
     connection.restartTimeout();
     connection.sendRequest(this.#makeHello());
+    this.#hasSentHello = true;
     if (connection === this.#active && this.#proof) this.#activateConnection(connection);
+    if (this.#isCancelling) this.cancelLogin();
     this.checkConnections();
   }
 

@@ -8,12 +8,17 @@
 
 namespace nimbara::gateway {
 
-inline void send_account_request(GatewayContext& context, const PlayerChannel& channel,
+inline void send_account_request(ShardLinks& links, ConnectionId requester,
                                  proto::AccountRequest request) {
-  request.set_request(to_number(channel.get_connection()));
+  request.set_request(to_number(requester));
   proto::ToReplica message;
   *message.mutable_account_request() = std::move(request);
-  context.feeds.links.open_feed(directory_shard).link.send(message);
+  links.open_feed(directory_shard).link.send(message);
+}
+
+inline void send_account_request(GatewayContext& context, const PlayerChannel& channel,
+                                 proto::AccountRequest request) {
+  send_account_request(context.feeds.links, channel.get_connection(), std::move(request));
 }
 
 [[nodiscard]] inline ConnectionId get_requester(const proto::AccountReply& reply) {

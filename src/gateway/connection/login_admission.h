@@ -19,6 +19,10 @@ class LoginAdmission {
 
   // Returns ObjectId{} until shard 0 has answered.
   [[nodiscard]] ObjectId get_character() const { return character_; }
+  // As in AccountRequest.Admission.character.
+  [[nodiscard]] ObjectId get_request_character() const {
+    return character_ != ObjectId{} ? character_ : requested_character_;
+  }
   [[nodiscard]] bool is_queued() const { return state_ == State::queued; }
   [[nodiscard]] std::optional<std::uint64_t> get_ticket() const { return ticket_; }
   // Returns the copy of the user's row that the character must save before its login, or null.
@@ -60,10 +64,6 @@ class LoginAdmission {
 
   void choose_character(const proto::UserRow& row, PlayerChannel& channel);
   void switch_character(ObjectId character);
-  // As in AccountRequest.Admission.character.
-  [[nodiscard]] ObjectId get_request_character() const {
-    return character_ != ObjectId{} ? character_ : requested_character_;
-  }
   [[nodiscard]] std::string get_proof_subject() const;
   [[nodiscard]] bool has_authentic_proof(const GatewayContext& context) const;
 

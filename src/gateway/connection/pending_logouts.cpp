@@ -1,6 +1,7 @@
 #include "gateway/connection/pending_logouts.h"
 
 #include "game/actions/login.h"
+#include "gateway/connection/account_requests.h"
 #include "gateway/connection/input_queue.h"
 
 namespace nimbara::gateway {
@@ -14,6 +15,51 @@ void PendingLogouts::add_cancellation(const Object& character, std::uint64_t non
   send_logout(key, insert_logout(key, character.data->input().login_epoch(), now), now);
 }
 
+void PendingLogouts::start_lookup(ConnectionId connection, std::string account, ObjectId character,
+                                  NonceFunction get_nonce, Instant now) {
+  Lookup& lookup = lookups_.try_emplace(connection, world_).first->second;
+  lookup.account = std::move(account);
+  lookup.get_nonce = std::move(get_nonce);
+  lookup.request_time = now;
+  lookup.deadline = now + GatewayTiming::logout_timeout;
+  if (character != ObjectId{}) lookup.set_character(character);
+}
+
+void PendingLogouts::Lookup::set_character(ObjectId id) {
+  character = id;
+  topic.replace_topics({{.holder = id}});
+}
+
+void PendingLogouts::handle_account_reply(const proto::AccountReply& reply) {
+  const auto entry = lookups_.find(get_requester(reply));
+  if (entry == lookups_.end() || entry->second.account != reply.account() ||
+      entry->second.character != ObjectId{}) {
+    return;
+  }
+  const proto::UserRow row = read_user_row(reply);
+  for (const ObjectId id : list_characters(reply)) {
+    const auto* character = find_row_character(row, id);
+    if (character == nullptr || is_playable(*character)) return entry->second.set_character(id);
+  }
+  lookups_.erase(entry);
+}
+
+bool PendingLogouts::advance_lookup(ConnectionId connection, Lookup& lookup, Instant now) {
+  if (const Object* character = world_.get_store().find(lookup.character);
+      character != nullptr && world_.has_controller_sections(*character)) {
+    add_cancellation(*character, lookup.get_nonce(*character), now);
+    return false;
+  }
+  if (lookup.character == ObjectId{} && now >= lookup.request_time) {
+    lookup.request_time = now + links_.get_timing().input_resend_interval;
+    proto::AccountRequest request;
+    request.set_account(lookup.account);
+    request.mutable_listing();
+    send_account_request(links_, connection, std::move(request));
+  }
+  return now < lookup.deadline;
+}
+
 PendingLogouts::Logout& PendingLogouts::insert_logout(Key key, std::uint64_t login_epoch,
                                                       Instant now) {
   Logout& logout = logouts_.try_emplace(key, world_).first->second;
@@ -25,6 +71,10 @@ PendingLogouts::Logout& PendingLogouts::insert_logout(Key key, std::uint64_t log
 }
 
 void PendingLogouts::resend_logouts(Instant now) {
+  for (auto entry = lookups_.begin(); entry != lookups_.end();) {
+    entry =
+        advance_lookup(entry->first, entry->second, now) ? std::next(entry) : lookups_.erase(entry);
+  }
   std::erase_if(logouts_, [&](const auto& entry) {
     const auto& [id, nonce] = entry.first;
     const Object* character = world_.get_store().find(id);

@@ -300,6 +300,10 @@ void PlayerSession::cancel_login() {
       context_.logouts.add_cancellation(*character, login_.get_next_nonce(*character),
                                         context_.environment.get_time());
     }
+  } else {
+    context_.logouts.start_lookup(channel_.get_connection(), get_account(),
+                                  admission_.get_request_character(), login_.make_nonce_function(),
+                                  context_.environment.get_time());
   }
   channel_.close_connection(CloseMessage::REASON_LOGGED_OUT, "the login is cancelled");
 }

@@ -5,6 +5,19 @@
 #include "protocol/codec/accounts.h"
 
 namespace nimbara::gateway {
+namespace {
+
+proto::SessionProof make_login_proof(const GatewayContext& context, const TokenClaims& claims,
+                                     std::uint64_t salt, const Object& character,
+                                     std::uint64_t login_epoch) {
+  const bool names_character =
+      context.feeds.links.has_districts() ||
+      character.data->unique_key().find(character_number_separator) != std::string::npos;
+  return sign_session_proof(claims, names_character ? character.id : ObjectId{}, login_epoch, salt,
+                            context.options.token_secret);
+}
+
+}  // namespace
 
 SessionLogin::SessionLogin(GatewayContext& context, PlayerChannel& channel,
                            const CharacterLookup& lookup, TokenClaims claims,
@@ -18,11 +31,19 @@ SessionLogin::SessionLogin(GatewayContext& context, PlayerChannel& channel,
 
 proto::SessionProof SessionLogin::make_proof(const Object& character,
                                              std::uint64_t login_epoch) const {
-  const bool names_character =
-      context_.feeds.links.has_districts() ||
-      character.data->unique_key().find(character_number_separator) != std::string::npos;
-  return sign_session_proof(claims_, names_character ? character.id : ObjectId{}, login_epoch,
-                            salt_, context_.options.token_secret);
+  return make_login_proof(context_, claims_, salt_, character, login_epoch);
+}
+
+PendingLogouts::NonceFunction SessionLogin::make_nonce_function() const {
+  return [&context = context_, claims = claims_, salt = salt_](const Object& character) {
+    const proto::InputState& input = character.data->input();
+    const auto make_nonce = [&](std::uint64_t login_epoch) {
+      return make_login_proof(context, claims, salt, character, login_epoch).login_nonce();
+    };
+    return make_nonce(input.login_epoch()) == input.login_nonce()
+               ? input.login_nonce()
+               : make_nonce(input.login_epoch() + 1);
+  };
 }
 
 // The client may have abandoned this connection, and the other login may be its own. Its messages

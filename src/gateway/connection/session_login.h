@@ -28,6 +28,8 @@ class SessionLogin {
   [[nodiscard]] bool can_request_login(const Object& character);
   // Returns the nonce of a request that names that login_epoch.
   [[nodiscard]] std::uint64_t get_next_nonce(const Object& character) const;
+  // The function may outlive this object.
+  [[nodiscard]] PendingLogouts::NonceFunction make_nonce_function() const;
   void write_request(const Object& character, proto::Input::Login& login);
   [[nodiscard]] bool has_written_request() const { return written_nonce_ != 0; }
   [[nodiscard]] bool is_approved(const proto::UserState& user) const {

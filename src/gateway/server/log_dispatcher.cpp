@@ -85,6 +85,7 @@ void LogDispatcher::install_definition(const proto::WorldDefinition& definition)
 
 void LogDispatcher::handle_account_reply(const proto::AccountReply& reply) {
   connections_.handle_account_reply(reply);
+  context_.logouts.handle_account_reply(reply);
   can_joining_advance_ = true;
 }
 

@@ -1,0 +1,40 @@
+// A gateway gets a slot for a login, and then redirects it. The player cancels while that redirect is on the wire, so no gateway reads the
+// logout, and the city's only slot stays taken for 10 s. --control cancels after the first frame.
+import assert from "node:assert/strict";
+import { WebSocket } from "ws";
+import { Cluster, IS_CONTROL, ProxyGroup, expectAtMost, sleep, waitUntil } from "../../harness/index.js";
+
+let proxies;
+const cluster = await Cluster.start({ shardCount: 2, gatewayCount: 4, tables: "[players]\nmax_player_count = 1",
+  async configureProcesses({ gateways, commandLines }) {
+    proxies = await ProxyGroup.start(gateways);
+    gateways.forEach((_, index) => commandLines.get(`gateway-${index}`).push("--advertise", proxies.addresses[index]));
+  } });
+async function logInAndOut(account, gateways) {
+  const client = await cluster.connectClient(account, { gateways });
+  const { activeGateway } = client;
+  await client.logout();
+  return activeGateway;
+}
+await sleep(3000);
+const gateway = await waitUntil("a gateway redirects the login", async () => {
+  for (const address of cluster.gateways) if ((await logInAndOut("ada", [address])) !== address) return address;
+  return undefined;
+});
+await sleep(3000);
+
+// The client gets no message until its gateway has closed the connection.
+let isClosed = false;
+class DelayingWebSocket extends WebSocket {
+  emit(name, ...values) {
+    isClosed ||= name === "close";
+    return name === "open" && super.emit(name, ...values);
+  }
+}
+const client = cluster.startClient("ada", { gateways: [gateway], WebSocket: IS_CONTROL ? WebSocket : DelayingWebSocket });
+await (IS_CONTROL ? client.ready : waitUntil("the gateway has redirected the login", () => isClosed));
+assert.equal(client.isLoggedIn, IS_CONTROL);
+await client.logout();
+const startTime = performance.now();
+await logInAndOut("bob", cluster.gateways);
+expectAtMost("the duration of the next login in ms", Math.round(performance.now() - startTime), 6000);
