@@ -10,3 +10,10 @@
 - **Tests.** `RepairRecoversAnItemThatLostRecordsTookFromALoan`, `RepairRecoversAnItemThatAVisitorHasLeftInLostRecords`
   and `RepairRevivesNoItemThatHasLeftTheShardAgain` of `ForcedRecoveryTest`.
 - **Cost.** An item that lost records had deleted or merged is recovered too, so staff must decide who gets it.
+
+## Two wrong counts
+
+An independent model tester of that fix found them. A lost lending counted as a departure, although its return arrived
+again; it now cancels out. An item that lost records had created left before it entered, so the counts were equal although
+it stayed; an id of the shard itself now counts as one entry. The tests are `repair_loses_item_of_borrowed_recipient.js`
+and `repair_loses_item_that_came_back.js`.

@@ -7,6 +7,7 @@
 
 #include "authority/apply/authority.h"
 #include "authority/repair/duplicate_remover.h"
+#include "authority/repair/executed_commands.h"
 #include "authority/repair/tombstone_builder.h"
 #include "authority/state/cut_verification.h"
 
@@ -62,6 +63,28 @@ void report_lost_objects(RepairedCut& cut) {
                                      id,
                                      key.empty() ? "" : fmt::format(" with the key '{}'", key)));
   }
+}
+
+// Returns the messages that their targets' shards have had, also in lost records.
+std::set<std::uint64_t> list_imported_messages(const States& states, const Arrivals& arrivals) {
+  std::set<std::uint64_t> ids;
+  for (const proto::ShardState& state : states) {
+    for (const proto::Message& message : state.messages()) ids.insert(message.id());
+  }
+  for (const proto::ForwardedMessage& forwarded : arrivals.messages)
+    ids.insert(forwarded.message().id());
+  return ids;
+}
+
+// The repair drops an item that only a merged loan has had.
+void erase_dropped_items(States& states, const Arrivals& arrivals,
+                         std::vector<KeptEffects::CreatedItem>& items) {
+  std::set<std::uint64_t> dropped_ids;
+  for (const KeptEffects::CreatedItem& item : items) {
+    if (!arrivals.deleted_copies.contains({item.shard, item.id})) dropped_ids.insert(item.id);
+  }
+  visit_objects(states, [&](const auto&, const auto& object) { dropped_ids.erase(object.id()); });
+  std::erase_if(items, [&](const auto& item) { return dropped_ids.contains(item.id); });
 }
 
 // Lost records may have freed a key, so an owner in a fenced shard yields to any other. Every open
@@ -155,10 +178,14 @@ RepairedCut repair_cut(std::span<const AuthoritySnapshot> shards,
       shards, read_logs && !cut.gaps.empty() ? read_logs() : std::vector<TransferLog>());
   const Arrivals arrivals = transfers.collect_lost_imports(cut.losses);
   transfers.erase_sent_messages(cut.states, cut.losses);
+  cut.kept_effects = transfers.list_kept_effects();
+  cut.kept_effects.created_items = transfers.list_created_items(cut.states);
+  const std::set<std::uint64_t> imported_message_ids = list_imported_messages(cut.states, arrivals);
   // A forced recovery of release 0.4.0 may have left duplicates without a gap.
   std::ranges::move(remove_duplicates(cut.states, arrivals), std::back_inserter(cut.losses));
   transfers.debit_senders(cut.states, cut.losses);
-  cut.kept_effects = transfers.list_kept_effects();
+  erase_dropped_items(cut.states, arrivals, cut.kept_effects.created_items);
+  remove_executed_commands(cut.states, cut.kept_effects, imported_message_ids, cut.losses);
   if (cut.gaps.empty() && cut.losses.empty()) {
     std::ranges::transform(shards, cut.states.begin(), &AuthoritySnapshot::to_packed_proto);
   } else {

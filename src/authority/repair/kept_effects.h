@@ -9,9 +9,19 @@
 namespace nimbara {
 
 struct KeptEffects {
+  // Lost records of `shard` have created it.
+  struct CreatedItem {
+    std::uint64_t id = 0;
+    std::uint32_t shard = 0;
+    std::uint64_t sender = 0;  // Its holder, or the sender of its message.
+    std::string type_name;
+    std::int64_t quantity = 0;
+  };
+
   bool has_lost_sending = false;      // Of any group, loan or message.
   std::vector<std::string> payloads;  // Of the messages that are not returned.
   std::set<std::uint64_t> root_ids;   // Of the groups.
+  std::vector<CreatedItem> created_items;
 };
 
 }  // namespace nimbara

@@ -6,6 +6,7 @@
 
 #include "authority/state/cut_verification.h"
 #include "protocol/codec/districts.h"
+#include "protocol/game.pb.h"
 
 namespace nimbara {
 namespace {
@@ -112,6 +113,7 @@ void TransferRepair::collect_lost_sendings(ShardId source, ShardId destination) 
     for (const proto::Object& object : group.objects()) {
       if (object.holder() != 0) {
         ++lost.item_counts[object.id()];
+        lost.items.try_emplace(object.id(), &object, object.holder());
       } else if (object.epoch() >= lost.root_epochs[object.id()]) {
         lost.root_epochs[object.id()] = object.epoch();
         lost.imported_sequences[object.id()] = received.imported_sequences.at(sequence);
@@ -123,7 +125,10 @@ void TransferRepair::collect_lost_sendings(ShardId source, ShardId destination) 
         sequence <= get_transfers(destination).get_last_imported_sequence(source) &&
         (sequence > sequences.last_forwarded() || has_other_entry(sent.messages, forwarded))) {
       lost.messages[forwarded.message().id()] = &forwarded.message();
-      for (const proto::Object& item : forwarded.message().items()) ++lost.item_counts[item.id()];
+      for (const proto::Object& item : forwarded.message().items()) {
+        ++lost.item_counts[item.id()];
+        lost.items.try_emplace(item.id(), &item, forwarded.message().sender());
+      }
     }
   }
 }
@@ -215,7 +220,10 @@ std::vector<proto::Object> TransferRepair::list_retained_items(ShardId shard,
   std::map<std::uint64_t, proto::Object> retained_items;
   for (const auto& [id, copies] : items) {
     const auto sent_count = sent_counts.find(id);
-    if (sent_count == sent_counts.end() || std::cmp_less(sent_count->second, copies.size()))
+    // Lost records may have created an item of this shard. Otherwise it has another copy.
+    const std::size_t entry_count =
+        copies.size() + (get_object_shard(ObjectId{id}) == shard ? 1 : 0);
+    if (sent_count == sent_counts.end() || std::cmp_less(sent_count->second, entry_count))
       retained_items[id] = **std::ranges::max_element(copies, {}, &proto::Object::tick);
   }
   std::vector<proto::Object> objects;
@@ -271,6 +279,12 @@ Arrivals TransferRepair::collect_lost_imports(std::vector<std::string>& repairs)
           skip_items();
           continue;
         }
+        // The lender gets only the changes of a loan whose lending is lost, so the other items
+        // count as never sent.
+        if (forwarded.message().has_loan() && passed != passed_messages.end()) {
+          for (const proto::Object& item : forwarded.message().items())
+            --lost_sendings_[to_number(destination)].item_counts[item.id()];
+        }
         arrivals.messages.push_back(forwarded);
         repairs.push_back(fmt::format("shard {} gets the {} again", to_number(destination),
                                       describe_message(forwarded.message())));
@@ -305,6 +319,33 @@ void TransferRepair::erase_sent_messages(std::span<proto::ShardState> states,
     };
     messages.erase(std::remove_if(messages.begin(), messages.end(), is_sent), messages.end());
   }
+}
+
+std::vector<KeptEffects::CreatedItem> TransferRepair::list_created_items(
+    std::span<const proto::ShardState> states) const {
+  std::vector<KeptEffects::CreatedItem> created_items;
+  for (std::uint32_t shard = 0; shard < states.size(); ++shard) {
+    auto items = lost_sendings_[shard].items;
+    const auto erase_items = [&](const auto& objects) {
+      for (const proto::Object& object : objects) items.erase(object.id());
+    };
+    erase_items(states[shard].objects());
+    for (const proto::Message& message : states[shard].messages()) erase_items(message.items());
+    // An older item may have left in a surviving record, and returned in a lost one.
+    for (const auto& [destination, sent] : logs_[shard].sent) {
+      for (const auto& [sequence, group] : sent.groups) erase_items(group.objects());
+      for (const auto& [sequence, entry] : sent.messages) erase_items(entry.message().items());
+    }
+    for (const auto& [id, sending] : items) {
+      const auto& [item, sender] = sending;
+      proto::PublicState state;
+      if (get_object_shard(ObjectId{id}) == ShardId{shard} &&
+          state.ParseFromString(item->data().public_state()) && !state.type_name().empty()) {
+        created_items.push_back({id, shard, sender, state.type_name(), item->data().quantity()});
+      }
+    }
+  }
+  return created_items;
 }
 
 KeptEffects TransferRepair::list_kept_effects() const {

@@ -21,8 +21,8 @@ struct Arrivals {
   HashSet<std::uint64_t> deleted_ids;  // Those of every TransferLog.
   // Each shard with an object that its lost records have sent, and that another shard has deleted.
   std::set<std::pair<std::uint32_t, std::uint64_t>> deleted_copies;
-  // By shard: the items that lost records have imported more often than they have sent them, in
-  // entries that don't arrive again.
+  // By shard: the items that lost records have imported or created more often than they have sent
+  // them, in entries that don't arrive again.
   std::map<std::uint32_t, std::vector<proto::Object>> retained_items;
 };
 
@@ -35,6 +35,9 @@ class TransferRepair {
   [[nodiscard]] Arrivals collect_lost_imports(std::vector<std::string>& repairs);
   // Drops the pending messages that lost records have sent on, or whose target they have.
   void erase_sent_messages(std::span<proto::ShardState> states, std::vector<std::string>& repairs);
+  // Returns those that lost records have sent. `states` still has the duplicates.
+  [[nodiscard]] std::vector<KeptEffects::CreatedItem> list_created_items(
+      std::span<const proto::ShardState> states) const;
   // Takes the amounts of the other lost sendings from their senders. `states` has no duplicates.
   void debit_senders(std::span<proto::ShardState> states, std::vector<std::string>& repairs) const;
   [[nodiscard]] KeptEffects list_kept_effects() const;
@@ -51,6 +54,8 @@ class TransferRepair {
     // By root: Import.imported_message_sequences of the departure with that epoch.
     std::map<std::uint64_t, std::vector<std::uint64_t>> imported_sequences;
     HashMap<std::uint64_t, int> item_counts;  // How often each item was sent.
+    // By id: an item as it was sent, and its holder or sender.
+    std::map<std::uint64_t, std::pair<const proto::Object*, std::uint64_t>> items;
   };
 
   [[nodiscard]] const TransferState& get_transfers(ShardId shard) const {

@@ -30,9 +30,12 @@ std::string read_service_account(Database& database) {
 // Nothing shows which objects a lost script has changed, but a command names them.
 bool may_have_kept_goods(const proto::Action& action, const KeptEffects& effects) {
   const proto::StaffCommand& command = action.staff();
-  return !action.has_staff() || ((command.has_mint() || command.has_restore()) &&
-                                 (effects.root_ids.contains(action.target()) ||
-                                  effects.root_ids.contains(command.restore().recipient())));
+  const bool has_kept_item = std::ranges::count(effects.created_items, command.mint().type_name(),
+                                                &KeptEffects::CreatedItem::type_name) > 0;
+  return !action.has_staff() || has_kept_item ||
+         ((command.has_mint() || command.has_restore()) &&
+          (effects.root_ids.contains(action.target()) ||
+           effects.root_ids.contains(command.restore().recipient())));
 }
 
 struct CopySummary {
