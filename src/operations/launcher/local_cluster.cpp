@@ -246,7 +246,21 @@ void LocalCluster::stop_all(Duration timeout_per_role) {
   stop_role(Role::replica, timeout_per_role);
 }
 
+bool LocalCluster::has_log_moved() const try {
+  const std::vector<std::string> own_addresses = get_deployment().replica_addresses;
+  return std::ranges::none_of(
+      directory_.load_deployment().replica_addresses,
+      [&](const std::string& address) { return std::ranges::count(own_addresses, address) > 0; });
+} catch (const std::runtime_error&) {
+  return false;  // The next start reports the error of cluster.toml.
+}
+
 void LocalCluster::stop_for_restart(Duration timeout) {
+  if (has_log_moved()) {
+    constexpr Duration drain_timeout = 20s;
+    stop_role(Role::gateway, timeout);
+    stop_role(Role::simulation, drain_timeout);
+  }
   for (const ProcessId id : get_process_ids(console_process.role))
     signal_expecting_exit(id, SIGTERM);
   stop_role(Role::replica, timeout);

@@ -80,7 +80,8 @@ class LocalCluster {
   // after `timeout_per_role`.
   void stop_all(Duration timeout_per_role = 1500ms);
   // Players are served while the replicas write their checkpoints. Gateways and nodes are killed
-  // afterwards, since they have no durable state and no successor.
+  // afterwards, since they have no durable state and no successor. If cluster.toml has none of
+  // these replicas any longer, the city continues elsewhere, so both are drained first.
   void stop_for_restart(Duration timeout = 1500ms);
 
  private:
@@ -93,6 +94,7 @@ class LocalCluster {
   // Returns the child, after collecting its exit status if it has one.
   Child& find_child(ProcessId id) const;
   [[nodiscard]] std::vector<std::string> make_arguments(ProcessId id) const;
+  [[nodiscard]] bool has_log_moved() const;
   void signal_expecting_exit(ProcessId id, int signal_number);
   void stop_role(Role role, Duration timeout);
 
