@@ -12,3 +12,5 @@
 - **Test.** `MigratedErasureTest`
 - **Cost.** A city with erasures rewrites its databases after the upgrade, once per 256 characters. A routine of such a
   root loses its first payload.
+- **Regression.** An independent model tester found that this also redacted another player's timer from after the
+  upgrade. An entry with a saved cause is now skipped. Test: `KeepsALaterTimerOfAnotherPlayer`.

@@ -8,3 +8,5 @@
   type, because SQLite would turn the text `007` into 7.
 - **Test.** `fixed/backup/export_replaces_unmigrated_value.js` and `export_omits_renamed_field.js`
 - **Cost.** The export visits the objects twice.
+- **Incomplete at first.** An independent model tester found that a former field with its default was missing, since a
+  default is not saved. The export now takes it from the retired field. Test: `export_loses_former_default.js`.

@@ -8,3 +8,10 @@
   cursors, returns by transfer and backups must wait.
 - **Test.** `fixed/history/history_waits_for_stopped_district.js` and `stopped_district_hides_later_history.js`
 - **Cost.** During such an outage the console writes a second database, which starts with a copy of the keys.
+
+## Omissions of the provisional history
+
+An independent model tester found two. A page dropped its surplus provisional entries without a flag, and now has
+`has_more` and `has_more_provisional`. A scene lacked the movement window that was open when the history stalled, which is
+now written first. The tests are `provisional_history_omits_entries_silently.js` and
+`provisional_scene_omits_movement_before_outage.js`.

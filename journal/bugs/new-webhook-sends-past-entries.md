@@ -9,3 +9,13 @@
 - **Rejected.** Keeping the start in the history: every name is new to a rebuilt one, so it would lose the entries that
   were not delivered yet.
 - **Test.** `fixed/webhooks/first_webhook_sends_past_entries.js` and `added_webhook_sends_backlog.js`
+
+## Two faults of that fix
+
+An independent model tester found both.
+
+- **A restarted replica reported its checkpoint's index,** which became the start. The index is now a leader's, and the
+  time alone decides until one has answered. Test: `webhook_added_in_restart_sends_past_entries.js`.
+- **After the loss of the console's disk every name was new,** so its backlog was skipped without a flag. The file now
+  always exists. If both it and the history are missing, a start is no later than the first cursor record of a console.
+  So a name that is really new then gets earlier entries too. Test: `lost_console_disk_skips_webhook_entries.js`.

@@ -165,8 +165,8 @@ void run_history(const HistoryArguments& arguments) {
       reader, {.object = *object, .since_us = arguments.since_us, .limit = arguments.limit + 1});
   const bool has_more = entries.size() > arguments.limit;
   if (has_more) entries.erase(entries.begin());
-  if (provisional_entries.size() > arguments.limit)
-    provisional_entries.erase(provisional_entries.begin());
+  const bool has_more_provisional = provisional_entries.size() > arguments.limit;
+  if (has_more_provisional) provisional_entries.erase(provisional_entries.begin());
   std::vector<history::Gap> gaps = reader.read_gaps();
   std::erase_if(gaps, [&](const history::Gap& gap) { return gap.end_us < arguments.since_us; });
   const std::vector<history::DroppedEvents> dropped_events = reader.read_dropped_events(*object);
@@ -176,6 +176,7 @@ void run_history(const HistoryArguments& arguments) {
                           {"has_more", has_more},
                           {"gaps", gaps}};
     if (!dropped_events.empty()) result["dropped_events"] = dropped_events;
+    if (has_more_provisional) result["has_more"] = result["has_more_provisional"] = true;
     if (!provisional_entries.empty()) result["provisional_entries"] = provisional_entries;
     std::cout << history::format_json(result) << '\n';
     return;
@@ -192,6 +193,7 @@ void run_history(const HistoryArguments& arguments) {
   std::cout << "\nThe history waits for a stopped shard, whose last entries may be missing. "
                "The latest entries since then:\n"
             << format_entry_table(provisional_entries) << '\n';
+  if (has_more_provisional) std::cout << "Earlier ones are omitted; --limit shows more.\n";
 }
 
 }  // namespace nimbara::cli

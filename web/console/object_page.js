@@ -111,14 +111,15 @@ export function showObjectPage(main, { id }, signal) {
   });
 
   const cursors = []; // The `before` of each older page that is open.
-  const showHistory = bindContent(history, ({ entries, provisional_entries = [], has_more, gaps, dropped_events }) => [
+  const showHistory = bindContent(history, ({ entries, provisional_entries = [], has_more, has_more_provisional, gaps, dropped_events }) => [
     createGapWarning(gaps),
     createDroppedEventWarning(dropped_events),
     provisional_entries.length > 0 && createElement("p.warning", "A district is down, and its last entries may be missing."),
+    has_more_provisional && createElement("p.warning", `Of the entries since that outage, only the latest ${provisional_entries.length} are shown.`),
     createEntryTable([...entries, ...provisional_entries].toReversed(), id),
     createElement("div.buttons",
       cursors.length > 0 && createButton("Newer", () => (cursors.pop(), updateHistory())),
-      has_more && createButton("Older", () => (cursors.push(entries[0].sequence), updateHistory()))),
+      has_more && entries.length > 0 && createButton("Older", () => (cursors.push(entries[0].sequence), updateHistory()))),
   ]);
   const updateHistory = async () =>
     showHistory(await fetchJson("history", { object: `id:${id}`, limit: pageEntryCount, before: cursors.at(-1), with_stashes: stashInput.checked }));

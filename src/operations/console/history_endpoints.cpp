@@ -34,7 +34,10 @@ HttpResponse read_history(Backend& backend, const ApiRequest& request) {
             {"has_more", has_more},
             {"gaps", reader.read_gaps()},
             {"dropped_events", reader.read_dropped_events(query.object)}};
-  if (provisional_entries.size() > limit) provisional_entries.erase(provisional_entries.begin());
+  if (provisional_entries.size() > limit) {
+    provisional_entries.erase(provisional_entries.begin());
+    body["has_more"] = body["has_more_provisional"] = true;
+  }
   if (!provisional_entries.empty()) body["provisional_entries"] = provisional_entries;
   return make_json_response(body);
 }

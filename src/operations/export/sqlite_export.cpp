@@ -74,7 +74,7 @@ std::string make_identifier(std::string name, std::set<std::string>& used_names)
 
 using FieldValues = std::map<std::string, proto::Value>;
 
-// Returns the saved values that no field of `type` can hold, if the object is of an older version.
+// Returns the values that no field of `type` can hold, if the object is of an older version.
 FieldValues list_unmigrated_values(const proto::TypeDefinition& type,
                                    const proto::ObjectData& data) {
   FieldValues values;
@@ -95,6 +95,15 @@ FieldValues list_unmigrated_values(const proto::TypeDefinition& type,
         values.emplace(saved.name(), saved.value());
       }
     }
+  }
+  // A value that equals its field's first default is not saved.
+  for (const proto::TypeDefinition::RetiredField& retired : type.retired_fields()) {
+    const proto::FieldDefinition& field = retired.field();
+    const std::uint32_t first_version = field.first_migration_version() == 0
+                                            ? retired.last_version()
+                                            : field.first_migration_version() - 1;
+    if (first_version <= data.state_version() && data.state_version() <= retired.last_version())
+      values.emplace(field.name(), get_implicit_value(field));
   }
   for (const std::string& name : valid_names) values.erase(name);
   return values;

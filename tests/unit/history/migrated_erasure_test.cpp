@@ -77,6 +77,16 @@ TEST_F(MigratedErasureTest, ErasesTheOnCreateAndTheFirstTimerOfTheUsersRoots) {
   EXPECT_THAT(erase_ada(), ElementsAre("3", "5", "6", "8"));
 }
 
+TEST_F(MigratedErasureTest, KeepsALaterTimerOfAnotherPlayer) {
+  add_creation(ada, "script", 10);
+  migrate_database();
+  Entry entry{.name = "advert", .actor = {ObjectId{10}}, .action = "script_timer", .payload = "1"};
+  entry.causing_player = bob;
+  add_entry(entry);
+
+  EXPECT_THAT(erase_ada(), ElementsAre("1"));
+}
+
 TEST_F(MigratedErasureTest, RepeatsACompletedErasure) {
   std::ignore = erase_ada();
   add_entry({.name = "shipped", .arguments = R"({"target":"1"})", .payload = "1"});

@@ -117,6 +117,10 @@ LogIndex CityFollower::get_replica_index(ShardId shard) const {
   return links_.at(to_number(shard)).stream.get_replica_index();
 }
 
+LogIndex CityFollower::get_initial_leader_index(ShardId shard) const {
+  return links_.at(to_number(shard)).stream.get_initial_leader_index();
+}
+
 LogIndex CityFollower::get_initial_replica_index(ShardId shard) const {
   return links_.at(to_number(shard)).stream.get_initial_replica_index();
 }

@@ -48,6 +48,7 @@ class CityFollower {
   [[nodiscard]] std::size_t get_shard_count() const { return links_.size(); }
   [[nodiscard]] LogIndex get_replica_index(ShardId shard) const;
   [[nodiscard]] LogIndex get_initial_replica_index(ShardId shard) const;
+  [[nodiscard]] LogIndex get_initial_leader_index(ShardId shard) const;
   // Includes the present members, if any shard's leader has answered.
   [[nodiscard]] std::vector<std::string> get_replica_addresses(ShardId shard) const;
   // As StateAge::get_age. The shard's leader tells where its log ends; while the leader does not

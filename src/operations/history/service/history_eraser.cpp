@@ -45,7 +45,7 @@ void append_indexed_entries(ObjectId character, Database& database, Sequences& s
 
 // Releases up to 0.5.0 saved no cause of an on_create or a timer. This selects the on_create of
 // each root that the character has created under them, and the first timer that emits each name
-// there. A later timer may be a routine, or another player's.
+// there. A later timer may be a routine, or another player's, and so is one with a saved cause.
 void append_unattributed_entries(ObjectId character, Database& database, Sequences& sequences) {
   Statement rows = database.prepare(R"(
     WITH RECURSIVE roots (id) AS (
@@ -59,7 +59,10 @@ void append_unattributed_entries(ObjectId character, Database& database, Sequenc
       FROM roots CROSS JOIN participants ON object = id CROSS JOIN (
         SELECT sequence, actor, action, name, log_index, transaction_index FROM entries) USING (sequence)
       WHERE actor = id AND action IN (?2, 'script_timer'))
-    SELECT sequence FROM runs WHERE action = ?2 OR number = 1)");
+    SELECT sequence FROM runs WHERE (action = ?2 OR number = 1) AND (
+      sequence <= (SELECT sequence FROM last_migrated_sequence) OR NOT EXISTS (
+        SELECT 1 FROM event_sources CROSS JOIN event_costs ON source = id
+        WHERE event_costs.sequence = runs.sequence AND player != 0)))");
   append_sequences(rows.bind(character, std::string_view(game::create_transaction_name)),
                    sequences);
 }

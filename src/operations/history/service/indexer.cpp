@@ -6,6 +6,7 @@
 #include "log_store/replica_storage.h"
 #include "objects/dormant_group.h"
 #include "operations/history/database/time_text.h"
+#include "operations/history/service/configuration.h"
 #include "operations/history/service/failed_nodes.h"
 #include "protocol/codec/rules.h"
 #include "storage/encoding.h"
@@ -115,6 +116,12 @@ void Indexer::consume_state(ShardId shard, const StreamElement& element) {
   }
   shards_[shard].applied_byte_count = std::numeric_limits<std::int64_t>::max();
   cursor.movement_index = std::max(cursor.movement_index, element.index);
+  // A new city has the cursor at its first entry.
+  if (const auto reader = authority.get_metadata().cursors.find(log_reader_name);
+      reader != authority.get_metadata().cursors.end() && reader->second > LogIndex{1} &&
+      shards_[shard].first_reader_index == LogIndex{}) {
+    shards_[shard].first_reader_index = element.index;
+  }
   if (element.index <= cursor.log_index) return;
 
   // A state has no wall time. It is no newer than its receipt, and may follow every record that was
@@ -150,6 +157,10 @@ void Indexer::consume_entry(ShardId shard, const StreamElement& element,
     writer_.set_city_start(get_city_start(state.authority.get_metadata().leader_starts));
   shards_[shard].applied_byte_count += element.bytes.size();
   shards_[shard].has_raft_entry |= record.type_case() == proto::Record::TYPE_NOT_SET;
+  if (record.has_move_cursor() && record.move_cursor().reader() == log_reader_name &&
+      shards_[shard].first_reader_index == LogIndex{}) {
+    shards_[shard].first_reader_index = element.index;
+  }
   movement.handle_applied(state.authority.get_store(), result);
   if (is_new) {
     cursor.log_id = state.log_id;
@@ -375,6 +386,11 @@ void Indexer::write_gap(const Gap& gap) {
   }
   writer_.add_gap(gap);
   if (jump_state_ != JumpState::disabled) writer_.add_sequence_jump(JumpCause::gap);
+}
+
+void Indexer::write_open_movement() {
+  for (const auto& [shard, progress] : shards_)
+    write_movement(shard, state_.get_shard(shard).get_index());
 }
 
 void Indexer::write_movement(ShardId shard, LogIndex index) {

@@ -62,6 +62,12 @@ class Indexer final : public LogConsumer {
   void finish_checkpoint(const WrittenCheckpoint& checkpoint);
   void write_checkpoint(ShardId shard) { finish_checkpoint(start_checkpoint(shard)()); }
   [[nodiscard]] LogIndex get_checkpoint_index(ShardId shard);
+  // Returns the index of the first record or state that shows a running history; 0 until one has.
+  [[nodiscard]] LogIndex get_first_reader_index(ShardId shard) {
+    return shards_[shard].first_reader_index;
+  }
+  // Ends the open window of each shard, so that a scene has its samples after the next commit.
+  void write_open_movement();
   // In a restore that changes the shard count: replaces the city by `shards`, which have the same
   // objects. Call switch_log for each afterwards.
   void replace_shards(CityState shards);
@@ -74,6 +80,7 @@ class Indexer final : public LogConsumer {
   struct Shard {
     MovementRecorder movement;
     LogIndex checkpoint_index{};
+    LogIndex first_reader_index{};
     std::uint64_t checkpoint_byte_count = 0;
     std::uint64_t applied_byte_count = 0;  // Since the latest start_checkpoint, as is the next.
     bool has_raft_entry = false;

@@ -121,6 +121,8 @@ class HistoryService::Implementation final : public FollowerProcess {
     for (const ShardProgress& progress : reader_.read_progress()) {
       initial_database_indexes_[progress.shard] = progress.log_index;
     }
+    is_database_new_ = std::ranges::all_of(
+        initial_database_indexes_, [](const auto& entry) { return entry.second == LogIndex{}; });
     if (!options_.metrics_address.empty()) {
       metrics_server_.emplace(options_.metrics_address, loop_, [this] {
         HealthReport report = report_health();
@@ -154,9 +156,10 @@ class HistoryService::Implementation final : public FollowerProcess {
 
   Instant poll() override {
     if (purge_ && purge_->task.wait_for(0s) == std::future_status::ready) finish_purge();
-    update_webhook_starts();
     std::unique_lock lock(mutex_);
-    const Instant deadline = std::min({follower_.poll(), poll_present_state()});
+    const Instant follower_deadline = follower_.poll();
+    update_webhook_starts();  // Before any commit of the new entries.
+    const Instant deadline = std::min(follower_deadline, poll_present_state());
     if (purge_) return std::min(deadline, host_.get_time() + task_poll_interval);
     indexer_.add_opening_totals();
     lock.unlock();
@@ -224,6 +227,7 @@ class HistoryService::Implementation final : public FollowerProcess {
       std::filesystem::remove_all(get_provisional_directory(options_.directory));
     }
     if (present_ && !purge_ && follower_.is_stalled() && find_provisional_indexer() == nullptr) {
+      indexer_.write_open_movement();
       indexer_.commit();
       present_->start_indexer(file_system_, options_.directory, options_.configuration.retention);
       find_provisional_indexer()->get_writer().apply_erasures(
@@ -283,8 +287,12 @@ class HistoryService::Implementation final : public FollowerProcess {
   void update_webhook_starts() {
     for (ShardId shard{}; to_number(shard) < follower_.get_shard_count();
          shard = get_successor(shard)) {
-      if (!webhook_starts_.record_index(shard, follower_.get_initial_replica_index(shard)))
-        continue;
+      bool has_changed =
+          webhook_starts_.record_index(shard, follower_.get_initial_leader_index(shard));
+      // After the loss of a former console's disk, a name may be as old as that console.
+      if (webhook_starts_.is_file_new() && is_database_new_)
+        has_changed |= webhook_starts_.lower_index(shard, indexer_.get_first_reader_index(shard));
+      if (!has_changed) continue;
       for (WebhookSender& webhook : webhooks_)
         webhook.set_start(webhook_starts_.get_start(webhook.get_status().name));
     }
@@ -424,6 +432,7 @@ class HistoryService::Implementation final : public FollowerProcess {
   std::set<ShardId>
       registered_shards_;  // Their logs were sent the index of their latest checkpoint.
   WebhookStarts webhook_starts_{options_.webhook_start_file};
+  bool is_database_new_ = false;
   std::deque<WebhookSender> webhooks_;
   std::map<std::string, std::uint64_t> saved_sequences_;  // By webhook.
   std::optional<PurgeRequest> purge_request_;

@@ -11,12 +11,17 @@
 namespace nimbara::history {
 
 bool WebhookStart::follows_entry(const Entry& entry) const {
-  return entry.time_us < time_us && to_number(entry.shard) < indexes.size() &&
-         entry.log_index <= indexes[to_number(entry.shard)];
+  const std::size_t shard = to_number(entry.shard);
+  return entry.time_us < time_us && (shard >= indexes.size() || indexes[shard] == LogIndex{} ||
+                                     entry.log_index <= indexes[shard]);
 }
 
-WebhookStarts::WebhookStarts(std::filesystem::path file) : file_(std::move(file)) {
-  if (!std::filesystem::exists(file_)) return;
+WebhookStarts::WebhookStarts(std::filesystem::path file)
+    : file_(std::move(file)), is_file_new_(!std::filesystem::exists(file_)) {
+  if (is_file_new_) {
+    write_file();
+    return;
+  }
   try {
     for (const nlohmann::json& start : nlohmann::json::parse(net::read_file(file_)))
       starts_[start.at("name")] = {start.at("time_us"), start.at("indexes")};
@@ -31,11 +36,20 @@ void WebhookStarts::add_webhook(const std::string& name, std::int64_t time_us) {
 }
 
 bool WebhookStarts::record_index(ShardId shard, LogIndex index) {
+  return set_index(shard, index, /*may_lower=*/false);
+}
+
+bool WebhookStarts::lower_index(ShardId shard, LogIndex index) {
+  return set_index(shard, index, /*may_lower=*/true);
+}
+
+bool WebhookStarts::set_index(ShardId shard, LogIndex index, bool may_lower) {
   bool has_changed = false;
   for (auto& [name, start] : starts_) {
     if (to_number(shard) >= start.indexes.size()) start.indexes.resize(to_number(shard) + 1);
     LogIndex& saved_index = start.indexes[to_number(shard)];
-    if (saved_index != LogIndex{} || index == LogIndex{}) continue;
+    if (index == LogIndex{} || (saved_index != LogIndex{} && !(may_lower && index < saved_index)))
+      continue;
     saved_index = index;
     has_changed = true;
   }

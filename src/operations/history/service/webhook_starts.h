@@ -12,7 +12,7 @@ namespace nimbara::history {
 
 struct WebhookStart {
   std::int64_t time_us = 0;  // The console's wall time; 0 if no entry precedes the start.
-  // By shard, the first index that a replica has reported since then; 0 until one has.
+  // By shard, the first index that a leader has reported since then; 0 until one has.
   std::vector<LogIndex> indexes;
 
   // Both must agree, because the clocks may differ, and a replica may answer late.
@@ -22,21 +22,26 @@ struct WebhookStart {
 // Each change is durable when its method returns.
 class WebhookStarts {
  public:
-  // Throws std::runtime_error if `file` exists and is malformed.
+  // Creates `file` if it is missing, and throws std::runtime_error if it is malformed.
   explicit WebhookStarts(std::filesystem::path file);
 
+  [[nodiscard]] bool is_file_new() const { return is_file_new_; }
   // Has no effect if `name` has a start.
   void add_webhook(const std::string& name, std::int64_t time_us);
   // Sets the index of `shard` in each start that lacks it. Returns whether any did.
   [[nodiscard]] bool record_index(ShardId shard, LogIndex index);
+  // Likewise, but also in each start that has a higher index.
+  [[nodiscard]] bool lower_index(ShardId shard, LogIndex index);
   [[nodiscard]] const WebhookStart& get_start(const std::string& name) const {
     return starts_.at(name);
   }
 
  private:
+  bool set_index(ShardId shard, LogIndex index, bool may_lower);
   void write_file() const;
 
   std::filesystem::path file_;
+  bool is_file_new_;
   std::map<std::string, WebhookStart> starts_;
 };
 
