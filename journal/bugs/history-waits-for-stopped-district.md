@@ -15,3 +15,6 @@ An independent model tester found two. A page dropped its surplus provisional en
 `has_more` and `has_more_provisional`. A scene lacked the movement window that was open when the history stalled, which is
 now written first. The tests are `provisional_history_omits_entries_silently.js` and
 `provisional_scene_omits_movement_before_outage.js`.
+
+That tester also found that a console which started beside a fenced district answered 503 for every district. A fenced shard
+answers, so the history did not count as stalled; it now does. Test: `fenced_district_stops_restarted_console.js`.

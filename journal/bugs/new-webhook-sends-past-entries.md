@@ -14,8 +14,8 @@
 
 An independent model tester found both.
 
-- **A restarted replica reported its checkpoint's index,** which became the start. The index is now a leader's, and the
-  time alone decides until one has answered. Test: `webhook_added_in_restart_sends_past_entries.js`.
+- **A restarted replica reported its checkpoint's index,** which became the start. A new leader's first reply had the same fault. The index is now
+  that of the console's own cursor record, and the time alone decides until that is saved. Test: `webhook_added_in_restart_sends_past_entries.js`.
 - **After the loss of the console's disk every name was new,** so its backlog was skipped without a flag. The file now
   always exists. If both it and the history are missing, a start is no later than the first cursor record of a console.
   So a name that is really new then gets earlier entries too. Test: `lost_console_disk_skips_webhook_entries.js`.

@@ -13,3 +13,6 @@
   `fixed/backup/repair_frees_key_of_kept_invoke.js` shows both.
 - **Cost.** Such an order may be unpaid, and the operator must check it. A key that applies at most once and a lost order
   that repeats itself can't both hold, because no surviving record tells which objects a lost script has changed.
+
+An independent model tester then found that a lost sending of any shard made every pending `invoke` `UNKNOWN`, although it had
+never run. Only the shard of the console's character counts now. Test: `repair_blocks_unexecuted_order.js`.

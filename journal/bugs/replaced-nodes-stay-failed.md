@@ -10,3 +10,10 @@
 - **Tests.** `replaced_nodes_stay_failed.js`, `FailedNodesTest`.
 - **Cost.** If the leader changes again between the new session and the takeover, or the pool puts the replacement into
   a shard that has started earlier, the failure stays listed until it is dismissed.
+
+## Two faults of that fix
+
+An independent model tester found both. A process that took the row of a node that was retired long ago could replace no
+other, so a power loss left one false failure; it now still can. After an upgrade the running nodes were unknown, so one that
+returned counted as the replacement of another; they are now taken from the open sessions. The tests are
+`retired_node_causes_false_failure.js` and `NodeThatReturnsAfterAnUpgradeReplacesNoOther`.

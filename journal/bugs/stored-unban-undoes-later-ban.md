@@ -17,8 +17,9 @@
   command until its own stored one is imported.
 - **Wrong guess.** That this would suffice. With two staff characters, both commands waited for the row, and the ban had
   arrived first. A stored command now precedes those of every other staff character.
-- **Still open.** An unban of in-game staff in a third district's outbox, and a ban from another district. The console's
-  character is in shard 0 from this release on. Shard 0 would have to hear from every district before each new row, and no
-  stored or imported user could log in while any district is down. A row that remembers its last command would
+- **Third districts.** The console of 0.5.0 acted from its spawn point, and now acts from shard 0. So every shard tells
+  shard 0 twice a second whose stored commands it has, and those users get no row until 3 s after the last such report.
+- **Still open,** if that third district is unreachable too. Shard 0 would have to hear from every district before each new
+  row, so no stored or imported user could log in while any district is down. A row that remembers its last command would
   avoid that, but needs a new field, and was not tried.
 - **Test.** `StoredCommandsTest`

@@ -18,9 +18,9 @@ struct KeptEffects {
     std::int64_t quantity = 0;
   };
 
-  bool has_lost_sending = false;      // Of any group, loan or message.
-  std::vector<std::string> payloads;  // Of the messages that are not returned.
-  std::set<std::uint64_t> root_ids;   // Of the groups.
+  std::set<std::uint32_t> sending_shards;  // Of any group, loan or message.
+  std::vector<std::string> payloads;       // Of the messages that are not returned.
+  std::set<std::uint64_t> root_ids;        // Of the groups.
   std::vector<CreatedItem> created_items;
 };
 

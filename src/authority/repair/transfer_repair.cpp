@@ -350,8 +350,9 @@ std::vector<KeptEffects::CreatedItem> TransferRepair::list_created_items(
 
 KeptEffects TransferRepair::list_kept_effects() const {
   KeptEffects effects;
-  for (const LostSendings& lost : lost_sendings_) {
-    effects.has_lost_sending |= !lost.messages.empty() || !lost.root_epochs.empty();
+  for (std::uint32_t shard = 0; shard < lost_sendings_.size(); ++shard) {
+    const LostSendings& lost = lost_sendings_[shard];
+    if (!lost.messages.empty() || !lost.root_epochs.empty()) effects.sending_shards.insert(shard);
     for (const auto& [id, epoch] : lost.root_epochs) effects.root_ids.insert(id);
     for (const auto& [id, message] : lost.messages) {
       if (!message->is_returned()) effects.payloads.push_back(message->payload());

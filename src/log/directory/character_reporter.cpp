@@ -71,6 +71,7 @@ Instant CharacterReporter::poll(Instant now) {
       if (shard != definition.shard()) links_.send(ShardId{shard}, message);
     }
   }
+  if (now >= command_report_time_) report_stored_commands(now);
   if (ShardId{definition.shard()} == directory_shard) {
     users_.handle_report(report_);
   } else if (!report_.entries().empty()) {
@@ -80,7 +81,19 @@ Instant CharacterReporter::poll(Instant now) {
   }
   report_.Clear();
   // The next poll flushes the inputs.
-  return query.entries().empty() ? std::max(now, users_.get_due_time()) : now;
+  return query.entries().empty()
+             ? std::max(now, std::min(users_.get_due_time(), command_report_time_))
+             : now;
+}
+
+// Shard 0 knows its own commands. No shard creates new ones, so the reports end for good.
+void CharacterReporter::report_stored_commands(Instant now) {
+  command_report_time_ = Instant::max();
+  if (ShardId{authority_.get_metadata().definition->shard()} == directory_shard) return;
+  for (const ObjectId target : list_remote_command_targets(authority_)) {
+    report_.add_entries()->set_character(to_number(target));
+    command_report_time_ = now + stored_command_report_interval;
+  }
 }
 
 void CharacterReporter::examine_character(const proto::CharacterQuery::Entry& entry) {

@@ -1,5 +1,6 @@
 // Answers the CharacterQueries of shard 0 for the characters of this shard, once they have saved
 // what the query demands. Any message may be lost, because shard 0 repeats its queries.
+// An entry without `user` instead says that this shard has a stored command for the character.
 #pragma once
 
 #include <map>
@@ -23,6 +24,7 @@ class CharacterReporter {
   [[nodiscard]] Instant poll(Instant now);
 
  private:
+  void report_stored_commands(Instant now);
   void examine_character(const proto::CharacterQuery::Entry& entry);
 
   const Authority& authority_;
@@ -31,6 +33,7 @@ class CharacterReporter {
   UserDirectory& users_;
   std::map<ObjectId, proto::CharacterQuery::Entry> unanswered_entries_;
   proto::CharacterReport report_;
+  Instant command_report_time_ = Instant::min();
 };
 
 }  // namespace nimbara::shard

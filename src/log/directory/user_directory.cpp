@@ -16,6 +16,7 @@ constexpr Duration min_query_interval = 50ms;
 constexpr Duration max_query_interval = 1s;
 // Gateways repeat their requests more often.
 constexpr Duration completion_timeout = 5s;
+constexpr Duration stored_command_timeout = 6 * stored_command_report_interval;
 constexpr int max_job_count_per_poll = 256;
 
 std::string serialize_change(const proto::Record& record) {
@@ -123,10 +124,24 @@ void UserDirectory::request_verification(const std::string& account) {
 }
 
 void UserDirectory::handle_report(const proto::CharacterReport& report) {
+  if (report.entries().empty()) return;
+  const Instant now = environment_.get_time();
+  std::erase_if(stored_command_deadlines_, [&](const auto& entry) { return now >= entry.second; });
   for (const proto::CharacterReport::Entry& entry : report.entries()) {
     const ObjectId id{entry.character()};
+    const bool has_row = authority_.get_metadata().users.find_user(id) != ObjectId{};
+    if (!entry.has_user()) {
+      if (has_row) continue;
+      stored_command_deadlines_[id] = now + stored_command_timeout;
+    }
     const std::optional<std::string> account = find_account_name(authority_.get_state(), id);
-    if (account && jobs_.contains(*account)) schedule_job(*account).reports[id] = entry;
+    if (!account || !jobs_.contains(*account)) continue;
+    // A later command must not apply before that one, so the row waits for a later report.
+    if (!has_row && stored_command_deadlines_.contains(id)) {
+      schedule_job(*account).reports.erase(id);
+    } else {
+      schedule_job(*account).reports[id] = entry;
+    }
   }
 }
 

@@ -11,6 +11,8 @@
 
 namespace nimbara::shard {
 
+inline constexpr Duration stored_command_report_interval = 500ms;
+
 class UserDirectory {
  public:
   UserDirectory(Environment& environment, const Authority& authority, RecordProposer& proposer,
@@ -96,6 +98,8 @@ class UserDirectory {
   std::set<std::pair<Instant, std::string>> due_times_;
   std::map<std::string, std::string> changing_accounts_;  // By the change, without its times.
   std::set<std::string> changed_accounts_;
+  // By character: until then, a third shard may have a stored command for it.
+  std::map<ObjectId, Instant> stored_command_deadlines_;
 };
 
 }  // namespace nimbara::shard

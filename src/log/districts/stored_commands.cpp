@@ -33,4 +33,21 @@ std::set<ObjectId> select_stored_command_targets(const Authority& authority,
   return targets;
 }
 
+std::set<ObjectId> list_remote_command_targets(const Authority& authority) {
+  std::set<ObjectId> targets;
+  const ObjectStore& store = authority.get_store();
+  const auto add_target = [&](const proto::Message& message) {
+    const ObjectId target{message.target()};
+    // A later release saves the epoch, so its messages need no parsing.
+    if (message.sender_epoch() == 0 && target != ObjectId{} &&
+        get_command_target(message) == target && !store.has_root(target)) {
+      targets.insert(target);
+    }
+  };
+  for (const auto& [id, message] : store.get_messages()) add_target(*message);
+  for (const auto& [key, forwarded] : authority.get_metadata().transfers.forwarded_messages)
+    add_target(forwarded->message());
+  return targets;
+}
+
 }  // namespace nimbara::shard

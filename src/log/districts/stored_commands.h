@@ -16,4 +16,7 @@ namespace nimbara::shard {
 [[nodiscard]] std::set<ObjectId> select_stored_command_targets(
     const Authority& authority, const std::set<ObjectId>& characters);
 
+// Returns every character of another shard for which this one has such a command.
+[[nodiscard]] std::set<ObjectId> list_remote_command_targets(const Authority& authority);
+
 }  // namespace nimbara::shard

@@ -38,6 +38,17 @@ bool may_have_kept_goods(const proto::Action& action, const KeptEffects& effects
            effects.root_ids.contains(command.restore().recipient())));
 }
 
+// An action runs in the shard of its actor, so any effect of it has left from there.
+bool may_have_lost_sending(ObjectId actor, const history::CityState& state,
+                           const KeptEffects& effects) {
+  for (std::uint32_t index = 0; const history::CityState::Shard& shard : state.get_shards()) {
+    if (shard.authority.get_store().contains(actor))
+      return effects.sending_shards.contains(index) || effects.root_ids.contains(to_number(actor));
+    ++index;
+  }
+  return true;
+}
+
 struct CopySummary {
   bool is_whole = false;  // Otherwise it has only the changes since the previous copy.
   std::string service_account;
@@ -408,13 +419,14 @@ void ConsoleImporter::detach_kept_commands(const history::CityState& state,
             "result IS NOT 'ROLLED_BACK'")
         .run(actor, payload.staff().action_sequence());
   }
-  if (!effects.has_lost_sending) return;
+  if (effects.sending_shards.empty()) return;
   std::vector<std::int64_t> ids;
   for (auto rows = database.prepare("SELECT id, actor, action_sequence, action FROM operations "
                                     "WHERE actor != 0 AND coalesce(result, 'OK') = 'OK'");
        rows.step();) {
-    if (rows.get_integer<std::uint64_t>(2) <=
-        state.get_last_action_sequence(rows.get_integer<ObjectId>(1)))
+    const auto actor = rows.get_integer<ObjectId>(1);
+    if (rows.get_integer<std::uint64_t>(2) <= state.get_last_action_sequence(actor) ||
+        !may_have_lost_sending(actor, state, effects))
       continue;
     proto::Action action;
     if (!action.ParseFromString(rows.get_bytes(3)) || may_have_kept_goods(action, effects))

@@ -21,6 +21,7 @@ class StoredCommandsTest : public testing::Test, protected DistrictCity {
     register_user(states);
     store_unban(states[unban_shard]);
     block_shard_dials(unban_shard, user_shard);
+    if (is_unban_shard_isolated) block_shard_dials(unban_shard, 0);
     restore_shards(std::move(states));
 
     EXPECT_EQ(run_action(staff_[ban_shard], user_,
@@ -37,6 +38,8 @@ class StoredCommandsTest : public testing::Test, protected DistrictCity {
     EXPECT_GE(row.version(), 3U) << "the row lacks a command";
     return row.access().ban_expiry_wall_time_us() > 0;
   }
+
+  bool is_unban_shard_isolated = false;
 
  private:
   // The user has no row.
@@ -91,7 +94,12 @@ TEST_F(StoredCommandsTest, BanFollowsAnUnbanInTheOutboxOfItsOwnShard) {
   EXPECT_TRUE(ban_after_stored_unban(/*unban_shard=*/1, /*ban_shard=*/1));
 }
 
-TEST_F(StoredCommandsTest, KnownDefectBanOvertakesAnUnbanInTheOutboxOfAThirdShard) {
+TEST_F(StoredCommandsTest, BanFollowsAnUnbanInTheOutboxOfAThirdShard) {
+  EXPECT_TRUE(ban_after_stored_unban(/*unban_shard=*/1, /*ban_shard=*/0));
+}
+
+TEST_F(StoredCommandsTest, KnownDefectBanOvertakesAnUnbanOfAnUnreachableShard) {
+  is_unban_shard_isolated = true;
   const bool is_banned = ban_after_stored_unban(/*unban_shard=*/1, /*ban_shard=*/0);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_banned), "is_banned");
 }

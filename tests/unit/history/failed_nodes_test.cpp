@@ -56,6 +56,8 @@ class FailedNodesTest : public AuthorityTest {
   void crash_node(const std::string& name) {
     take_over(name, "reason: REASON_DISCONNECTED silence_ms: 20");
   }
+  // As after the migration of a history without running nodes.
+  void forget_nodes() { indexer_.get_writer().replace_nodes({}); }
   std::vector<std::string> list_failed_names(Duration delay = {}) {
     indexer_.commit();
     std::vector<std::string> names;
@@ -99,6 +101,13 @@ TEST_F(FailedNodesTest, NodeThatStartedUnderAnEarlierLeaderReplacesNone) {
       "is_leader_start: true open_session { node_name: 'd' nonce: 99 is_first_session: true }");
   for (const char* name : {"a", "b"})
     take_over(name, "reason: REASON_TIMEOUT silence_ms: 4294967295");
+  EXPECT_THAT(list_failed_names(), ElementsAre("b"));
+}
+
+TEST_F(FailedNodesTest, NodeThatReturnsAfterAnUpgradeReplacesNoOther) {
+  forget_nodes();
+  start_node("a");
+  take_over("b", "reason: REASON_TIMEOUT silence_ms: 2500");
   EXPECT_THAT(list_failed_names(), ElementsAre("b"));
 }
 

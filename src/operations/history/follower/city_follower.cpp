@@ -117,10 +117,6 @@ LogIndex CityFollower::get_replica_index(ShardId shard) const {
   return links_.at(to_number(shard)).stream.get_replica_index();
 }
 
-LogIndex CityFollower::get_initial_leader_index(ShardId shard) const {
-  return links_.at(to_number(shard)).stream.get_initial_leader_index();
-}
-
 LogIndex CityFollower::get_initial_replica_index(ShardId shard) const {
   return links_.at(to_number(shard)).stream.get_initial_replica_index();
 }
@@ -147,7 +143,7 @@ bool CityFollower::is_blocked() const {
 bool CityFollower::is_stalled() const {
   const auto is_long = [](int request_count) { return request_count >= stall_request_count; };
   return std::ranges::any_of(links_, is_long, &ShardLink::blocked_request_count) &&
-         std::ranges::any_of(links_, is_long, &ShardLink::unanswered_request_count);
+         !list_silent_shards().empty();
 }
 
 void CityFollower::move_cursor(ShardId shard, const std::string& reader, LogIndex index) {
@@ -264,7 +260,11 @@ void CityFollower::check_leader_starts() {
 std::set<ShardId> CityFollower::list_silent_shards() const {
   std::set<ShardId> shards;
   for (ShardId shard{}; const ShardLink& link : links_) {
-    if (link.unanswered_request_count >= stall_request_count) shards.insert(shard);
+    // A fenced shard answers, but may have lost the awaited record.
+    if (link.unanswered_request_count >= stall_request_count ||
+        state_.get_shard(shard).authority.get_metadata().transfers.is_fenced) {
+      shards.insert(shard);
+    }
     shard = get_successor(shard);
   }
   return shards;

@@ -48,7 +48,6 @@ class CityFollower {
   [[nodiscard]] std::size_t get_shard_count() const { return links_.size(); }
   [[nodiscard]] LogIndex get_replica_index(ShardId shard) const;
   [[nodiscard]] LogIndex get_initial_replica_index(ShardId shard) const;
-  [[nodiscard]] LogIndex get_initial_leader_index(ShardId shard) const;
   // Includes the present members, if any shard's leader has answered.
   [[nodiscard]] std::vector<std::string> get_replica_addresses(ShardId shard) const;
   // As StateAge::get_age. The shard's leader tells where its log ends; while the leader does not
@@ -60,7 +59,8 @@ class CityFollower {
   // Returns whether a leader is silent, or a record has awaited another shard's since the last
   // request to the leaders.
   [[nodiscard]] bool is_blocked() const;
-  // Returns whether a record has awaited another shard's for a while, and some leader is silent.
+  // Returns whether a record has awaited another shard's for a while, and some shard is silent
+  // or fenced.
   [[nodiscard]] bool is_stalled() const;
   // Proposes a LogCursor until it is saved, in place of an earlier one that is not saved yet.
   void move_cursor(ShardId shard, const std::string& reader, LogIndex index);

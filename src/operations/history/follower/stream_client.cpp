@@ -86,7 +86,6 @@ void StreamClient::handle_disconnect() {
 }
 
 void StreamClient::handle_leader_index(LogIndex index) {
-  if (initial_leader_index_ == LogIndex{}) initial_leader_index_ = index;
   if (last_index_ < leader_index_) return;
   leader_index_ = index;
   leader_index_time_ = environment_.get_time();

@@ -71,8 +71,6 @@ class StreamClient {
   [[nodiscard]] std::uint64_t get_log_id() const { return log_id_; }
   [[nodiscard]] LogIndex get_replica_index() const { return replica_index_; }
   [[nodiscard]] LogIndex get_initial_replica_index() const { return initial_replica_index_; }
-  // A restarted replica has applied only its checkpoint, but a leader every earlier entry.
-  [[nodiscard]] LogIndex get_initial_leader_index() const { return initial_leader_index_; }
 
  private:
   void handle_leader_status(const proto::LeaderStatus& status);
@@ -108,8 +106,7 @@ class StreamClient {
   std::optional<std::size_t> last_entry_hash_;
   bool is_checking_last_entry_ = false;
   LogIndex replica_index_{};
-  LogIndex initial_replica_index_{};  // The first that a replica reported.
-  LogIndex initial_leader_index_{};
+  LogIndex initial_replica_index_{};          // The first that a replica reported.
   std::optional<LogIndex> connection_index_;  // The latest that the connected replica reported.
   LogIndex leader_index_{};                   // It stays until the reader has reached it.
   Instant leader_index_time_;

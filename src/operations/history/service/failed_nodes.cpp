@@ -40,13 +40,28 @@ void add_running_node(KnownNode node, bool is_new_process, NodeList& nodes) {
     const auto latest = std::find_if(nodes.rbegin(), nodes.rend(), [](const KnownNode& other) {
       return !is_running(other) && other.state != changing_shard;
     });
-    if (latest == nodes.rend()) {
-      node.state = additional;
-    } else {
-      nodes.erase(std::prev(latest.base()));
-    }
+    // A drained node may have been retired for good, so this one can still replace another.
+    if (latest == nodes.rend() || latest->state == drained) node.state = additional;
+    if (latest != nodes.rend()) nodes.erase(std::prev(latest.base()));
   }
   nodes.push_back(std::move(node));
+}
+
+// The history of an earlier release has no running nodes.
+void add_unknown_nodes(const proto::OpenSession& open, const CityState& state, NodeList& nodes) {
+  bool has_skipped_new_session = false;
+  for (ShardId shard{}; const CityState::Shard& present : state.get_shards()) {
+    for (const auto& [id, session] : present.authority.get_metadata().sessions) {
+      const std::string& name = session.node_name();
+      if (session.is_closed() ||
+          (name == open.node_name() && !std::exchange(has_skipped_new_session, true))) {
+        continue;
+      }
+      if (std::ranges::count(nodes, name, &KnownNode::name) == 0)
+        nodes.push_back({name, running, shard, /*time_us=*/0});
+    }
+    shard = get_successor(shard);
+  }
 }
 
 // A replacement can open its session before the takeover, as after a power loss. Returns whether
@@ -101,6 +116,7 @@ void update_failed_nodes(ShardId shard, const proto::Record& record,
   if (departing_node) add_departure(shard, record, *departing_node, state, nodes);
   if (record.has_open_session()) {
     const proto::OpenSession& open = record.open_session();
+    add_unknown_nodes(open, state, nodes);
     add_running_node({open.node_name(), running, shard, record.wall_time_us()},
                      open.is_first_session(), nodes);
   }

@@ -287,8 +287,8 @@ class HistoryService::Implementation final : public FollowerProcess {
   void update_webhook_starts() {
     for (ShardId shard{}; to_number(shard) < follower_.get_shard_count();
          shard = get_successor(shard)) {
-      bool has_changed =
-          webhook_starts_.record_index(shard, follower_.get_initial_leader_index(shard));
+      bool has_changed = webhook_starts_.record_index(
+          shard, follower_.find_cursor_record(shard).value_or(LogIndex{}));
       // After the loss of a former console's disk, a name may be as old as that console.
       if (webhook_starts_.is_file_new() && is_database_new_)
         has_changed |= webhook_starts_.lower_index(shard, indexer_.get_first_reader_index(shard));

@@ -12,7 +12,7 @@ namespace nimbara::history {
 
 struct WebhookStart {
   std::int64_t time_us = 0;  // The console's wall time; 0 if no entry precedes the start.
-  // By shard, the first index that a leader has reported since then; 0 until one has.
+  // By shard, the index of the console's first cursor record since then; 0 until it is saved.
   std::vector<LogIndex> indexes;
 
   // Both must agree, because the clocks may differ, and a replica may answer late.
