@@ -18,3 +18,7 @@ now written first. The tests are `provisional_history_omits_entries_silently.js`
 
 That tester also found that a console which started beside a fenced district answered 503 for every district. A fenced shard
 answers, so the history did not count as stalled; it now does. Test: `fenced_district_stops_restarted_console.js`.
+
+If a district stopped during an erasure's rewrite, the provisional entries began after the rewrite, because the copy of the
+state had run ahead. It now starts again from the history's state, so `object` steps back for a moment, and for the stopped
+district until it returns. Test: `outage_during_erasure_hides_entries.js`.

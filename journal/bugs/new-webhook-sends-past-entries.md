@@ -14,8 +14,12 @@
 
 An independent model tester found both.
 
-- **A restarted replica reported its checkpoint's index,** which became the start. A new leader's first reply had the same fault. The index is now
+- **A restarted replica reported its checkpoint's index,** which became the start. The index is now
   that of the console's own cursor record, and the time alone decides until that is saved. Test: `webhook_added_in_restart_sends_past_entries.js`.
 - **After the loss of the console's disk every name was new,** so its backlog was skipped without a flag. The file now
-  always exists. If both it and the history are missing, a start is no later than the first cursor record of a console.
+  always exists. If both it and the history are missing, a start is no later than the first cursor record of a console
+  (a first attempt took that of `init` for it).
   So a name that is really new then gets earlier entries too. Test: `lost_console_disk_skips_webhook_entries.js`.
+- **After `restore --from-replicas` a webhook lost its backlog without a flag,** because its cursor started after the gap. The
+  repair now registers the names of `webhook_starts.json` before it. Test: `repair_hides_gap_from_webhook.js`. By the code, a restore
+  of a backup that has no history still has that fault, since nothing in it names the webhooks.

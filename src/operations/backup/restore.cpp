@@ -21,6 +21,7 @@
 #include "operations/console/operation_log.h"
 #include "operations/history/database/time_text.h"
 #include "operations/history/service/indexer.h"
+#include "operations/history/service/webhook_starts.h"
 #include "protocol/codec/accounts.h"
 #include "storage/posix_file_system.h"
 
@@ -398,6 +399,17 @@ RestoreResult write_repaired_data(storage::FileSystem& file_system, RepairedCut 
   history::CityState state;
   history::Indexer indexer(file_system, history::get_history_directory(directory.get_root()),
                            unlimited_retention, state);
+  // A cursor before the lost sequences tells each webhook of the gap.
+  if (const auto file = history::get_webhook_start_file(options.source);
+      std::filesystem::exists(file)) {
+    try {
+      const history::WebhookStarts starts(file);
+      for (const auto& [name, start] : starts.get_starts())
+        std::ignore = indexer.get_writer().register_webhook(name);
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("no webhook is told of the gap: {}", error.what());
+    }
+  }
   // A city makes less than one entry per microsecond.
   indexer.get_writer().skip_lost_sequences(history::to_time_us(WallTime::clock::now()));
   RestoreResult result;

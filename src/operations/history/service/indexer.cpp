@@ -157,7 +157,10 @@ void Indexer::consume_entry(ShardId shard, const StreamElement& element,
     writer_.set_city_start(get_city_start(state.authority.get_metadata().leader_starts));
   shards_[shard].applied_byte_count += element.bytes.size();
   shards_[shard].has_raft_entry |= record.type_case() == proto::Record::TYPE_NOT_SET;
-  if (record.has_move_cursor() && record.move_cursor().reader() == log_reader_name &&
+  // A new log has such a record before its first leader.
+  const auto& leader_starts = state.authority.get_metadata().leader_starts;
+  if (record.has_move_cursor() && leader_starts.upper_bound(LogIndex{}) != leader_starts.end() &&
+      record.move_cursor().reader() == log_reader_name &&
       shards_[shard].first_reader_index == LogIndex{}) {
     shards_[shard].first_reader_index = element.index;
   }

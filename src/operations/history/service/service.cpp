@@ -215,8 +215,10 @@ class HistoryService::Implementation final : public FollowerProcess {
   }
 
   [[nodiscard]] Instant poll_present_state() {
-    if (!present_ && follower_.is_stalled()) {
+    // A copy that has run ahead during a purge has passed entries without saving them.
+    if (follower_.is_stalled() && (!present_ || (!purge_ && present_->find_indexer() == nullptr))) {
       spdlog::warn("the history waits for a record of a shard that does not answer");
+      if (present_) present_->get_follower().close_connections();
       present_.emplace(host_, follower_, state_);
     } else if (!present_ && purge_ && host_.get_time() >= purge_->start_time + max_purge_pause) {
       present_.emplace(host_, follower_, state_);

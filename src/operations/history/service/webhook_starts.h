@@ -32,6 +32,7 @@ class WebhookStarts {
   [[nodiscard]] bool record_index(ShardId shard, LogIndex index);
   // Likewise, but also in each start that has a higher index.
   [[nodiscard]] bool lower_index(ShardId shard, LogIndex index);
+  [[nodiscard]] const std::map<std::string, WebhookStart>& get_starts() const { return starts_; }
   [[nodiscard]] const WebhookStart& get_start(const std::string& name) const {
     return starts_.at(name);
   }
