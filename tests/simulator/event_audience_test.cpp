@@ -245,6 +245,23 @@ class EventRun {
     }
   }
 
+  // The events without an area are in one stream per shard.
+  [[nodiscard]] bool has_overtaken_event(const EventOracle& oracle,
+                                         std::size_t player_index) const {
+    std::set<std::tuple<ShardId, LogIndex, std::uint32_t>> area_events;
+    for (const auto& [transaction, position, event] : oracle.get_events()) {
+      if (event.has_area()) area_events.emplace(transaction.shard, transaction.index, position);
+    }
+    std::map<ShardId, std::pair<LogIndex, std::uint32_t>> last_positions;
+    for (const GameEvent& event : city_.players[player_index].get_process().get_game_events()) {
+      const std::pair position(event.index, event.position);
+      if (!area_events.contains({event.shard, event.index, event.position}) &&
+          std::exchange(last_positions[event.shard], position) > position)
+        return true;
+    }
+    return false;
+  }
+
   void check_session(const EventOracle& oracle, std::size_t player_index,
                      Outcomes& outcomes) const {
     const ObjectId character = city_.players[player_index].character;
@@ -260,6 +277,8 @@ class EventRun {
                .second)
         report_violation("gets an event twice");
     }
+    if (!conditions_.has_faults && has_overtaken_event(oracle, player_index))
+      report_violation("gets an event before an earlier one of its stream without a fault");
     // The flag for an event must not follow the receipt of a later one with the same audience.
     std::map<std::tuple<ShardId, std::string, std::string, std::uint64_t>, Instant> flag_deadlines;
     for (const EventOracle::SavedEvent& saved : std::views::reverse(oracle.get_events())) {

@@ -8,6 +8,7 @@ namespace nimbara {
 namespace {
 
 constexpr DurationRange normal_disk_delay{200us, 2ms};
+constexpr Duration max_failover_duration = 5s;
 constexpr std::array replica_stage_names{"relay", "feed"};
 
 void heal_stages(SimulatedHost& host) {
@@ -21,6 +22,7 @@ FaultInjector::FaultInjector(SimulatedCity& city)
     : city_(city), scheduler_(city.cluster.get_scheduler()) {}
 
 void FaultInjector::inject_fault() {
+  city_.view_audit.fault_end_time = Instant::max();
   if (draw_chance(3)) {
     const Replica& replica = draw_replica();
     old_disks_[replica.options.address] = replica.disk->clone();
@@ -74,6 +76,7 @@ void FaultInjector::inject_fault() {
 }
 
 void FaultInjector::heal() {
+  city_.view_audit.fault_end_time = scheduler_.get_time() + max_failover_duration;
   heal_network();
   for (SimulatedHost* host : list_servers()) {
     SlowFault{}.apply_to(*host);

@@ -160,16 +160,21 @@ const Authority& SimulatedCity::get_leader_state(ShardId shard) {
 std::vector<std::string> SimulatedCity::drain_and_check(
     const std::function<std::string()>& describe_imbalance) {
   const Instant deadline = cluster.get_scheduler().get_time() + progress_timeout;
+  if (private_state_audit) private_state_audit->set_start_time(cluster.get_scheduler().get_time());
   // The second condition in a row shows that the last messages and frames have arrived too.
   std::string missing_progress;
   for (int quiet_count = 0; quiet_count < 2;) {
     std::vector<LogIndex> indexes(logs_.size());
     std::ranges::transform(logs_, indexes.begin(), &LogObserver::get_last_index);
-    cluster.run_for(drain_interval);
+    cluster.run_for(500ms);
     missing_progress = describe_missing_progress(indexes);
     if (missing_progress.empty() && describe_imbalance) missing_progress = describe_imbalance();
     quiet_count = missing_progress.empty() ? quiet_count + 1 : 0;
     if (cluster.get_scheduler().get_time() > deadline) break;
+  }
+  if (private_state_audit) {
+    cluster.run_for(std::max(
+        Duration{}, private_state_audit->get_last_deadline() - cluster.get_scheduler().get_time()));
   }
   std::vector<std::string> violations = list_log_violations();
   if (!violations.empty()) return violations;
@@ -178,6 +183,10 @@ std::vector<std::string> SimulatedCity::drain_and_check(
   bench::History history{.harness = {.initial_world = world_}};
   history.harness.clock_samples = {{}};  // The dumps have the times of the scheduler.
   for (Player& player : players) history.clients.push_back(player.get_process().take_history());
+  for (const bench::ClientHistory& client : history.clients) {
+    std::string text = private_state_audit ? private_state_audit->check_client(client) : "";
+    if (!text.empty()) violations.push_back(std::move(text));
+  }
   std::vector<bench::DumpStream> dumps;
   dumps.reserve(logs_.size());
   for (const LogObserver& log : logs_)
@@ -218,6 +227,8 @@ SimulatedCity::Replica& SimulatedCity::prepare_replica(ShardId shard) {
     const Instant now = cluster.get_scheduler().get_time();
     if (options_.are_views_audited && result != nullptr && entry.index > log.get_last_index())
       view_audit.record_entry(replica.shard, authority, *result, now);
+    if (private_state_audit && entry.index > log.get_last_index())
+      private_state_audit->record_entry(replica.shard, authority, now);
     log.observe_entry(replica.options.address, authority, entry, result, now);
   };
   return replica;

@@ -7,6 +7,7 @@
 #include "simulator/memory_file_system.h"
 #include "simulator/simulated_cluster.h"
 #include "tests/simulator/log_observer.h"
+#include "tests/simulator/private_state_audit.h"
 #include "tests/simulator/simulated_player.h"
 #include "tests/simulator/view_audit.h"
 
@@ -101,8 +102,8 @@ class SimulatedCity {
   std::vector<SimulatedHost*> nodes;
   std::vector<SimulatedHost*> gateways;
   std::deque<Player> players;
-  // Between two checks of drain_and_check. The last change must reach each client within it.
-  Duration drain_interval = 500ms;
+  // Without it, the last change must reach each client within 500 ms of the drain.
+  std::optional<PrivateStateAudit> private_state_audit;
   ViewAudit view_audit{world_.definition().view(), logs_};
   SimulatedCluster cluster;  // Last, so that the processes end before their disks.
 };

@@ -52,6 +52,8 @@ void ViewAudit::record_frame(const ViewFrame& frame, const Client& client, Insta
     copy.indexes[position.shard] = position.index;
   for (const ViewObject& object : client.get_view()) copy.ticks[object.id] = object.tick;
   copy.unreachable_shards = unreachable_shards;
+  copy.may_lack_shard =
+      copy.is_reset && copy.is_incomplete && logs_.size() > 1 && now <= fault_end_time;
   copy.own_group = {client.get_character()};
   for (std::size_t index = 0; index < copy.own_group.size(); ++index) {
     const ViewObject* member = client.find_object(copy.own_group[index]);
@@ -179,9 +181,8 @@ void ViewAudit::update_current_times(const Frame& previous, const Frame& frame, 
   for (const auto& [shard, index] : frame.indexes) {
     if (!is_recent(frame, shard)) continue;
     // A first frame repeats the client's index of a shard that its gateway does not reach.
-    const bool may_lack_cells = frame.is_incomplete && logs_.size() > 1;
     const bool is_complete =
-        frame.is_reset && !may_lack_cells && shows_shard(frame, character, shard);
+        frame.is_reset && !frame.may_lack_shard && shows_shard(frame, character, shard);
     times.try_emplace(shard, is_complete ? Instant::min() : frame.time);
   }
 }
@@ -189,7 +190,7 @@ void ViewAudit::update_current_times(const Frame& previous, const Frame& frame, 
 std::string ViewAudit::check_removals(const Frame& previous, const Frame& frame, ObjectId character,
                                       const CurrentTimes& times) const {
   // A first frame lacks the objects of a shard that its gateway does not reach, and must say so.
-  if (frame.is_reset && frame.is_incomplete && logs_.size() > 1) return "";
+  if (frame.may_lack_shard) return "";
   const auto list_versions_since_shown = [&](ObjectId id) {
     const Tick tick = previous.ticks.at(id);
     auto versions =
@@ -214,7 +215,7 @@ std::string ViewAudit::check_removals(const Frame& previous, const Frame& frame,
 }
 
 std::string ViewAudit::check_presence(const Frame& frame, ObjectId character) const {
-  if (frame.is_incomplete) return "";
+  if (frame.is_incomplete && (!frame.is_reset || frame.may_lack_shard)) return "";
   const CurrentTimes entry_times = find_entry_times(frame);
   const auto find_earliest_time = [&](std::span<const Version> versions, Instant time) {
     for (const Version& version : versions) {
@@ -237,7 +238,8 @@ std::string ViewAudit::check_presence(const Frame& frame, ObjectId character) co
       if (!is_required(versions, viewpoints)) break;
       const Instant start_time = find_earliest_time(versions, find_earliest_time(viewpoints, time));
       if (std::exchange(time, start_time) == start_time)
-        return fmt::format("lacks object {} without is_view_incomplete", to_number(id));
+        return fmt::format("lacks object {} without {}", to_number(id),
+                           frame.is_incomplete ? "a fault" : "is_view_incomplete");
     }
   }
   return "";

@@ -29,6 +29,8 @@ class ViewAudit {
   proto::ViewContract contract;
   // Those that a partition keeps some gateway's subscriptions from reaching.
   std::set<ShardId> unreachable_shards;
+  // Up to this time, a fault may explain that a first frame lacks the objects of a shard.
+  Instant fault_end_time = Instant::min();
 
  private:
   struct Version {
@@ -47,6 +49,7 @@ class ViewAudit {
     std::map<ObjectId, Tick> ticks;  // The view after the frame.
     std::vector<ObjectId> own_group;
     std::set<ShardId> unreachable_shards;
+    bool may_lack_shard = false;  // It is a flagged first frame of several shards, during a fault.
   };
   // By shard: since when every frame has had a recent index of it.
   using CurrentTimes = std::map<ShardId, Instant>;
@@ -69,7 +72,8 @@ class ViewAudit {
   // These return an empty string if the frame is correct.
   [[nodiscard]] std::string check_removals(const Frame& previous, const Frame& frame,
                                            ObjectId character, const CurrentTimes& times) const;
-  // A frame without is_view_incomplete has every object that is in range at its indexes.
+  // A frame without is_view_incomplete has every object that is in range at its indexes. So has a
+  // first frame with it, unless may_lack_shard.
   [[nodiscard]] std::string check_presence(const Frame& frame, ObjectId character) const;
   [[nodiscard]] std::string check_groups(const ViewFrame& frame, const Client& client) const;
   [[nodiscard]] std::string check_completeness(const Frame& frame, ObjectId character,

@@ -98,7 +98,7 @@ void set_long_round_trips(SimulatedCity& city) {
   constexpr int player_site = 1;
   constexpr int first_shard_site = 10;
   int gateway_site = 100;
-  city.drain_interval += 4 * 200ms;  // For a private state, a gateway may have to subscribe anew.
+  city.private_state_audit.emplace(/*max_round_trip=*/200ms);
   for (const SimulatedCity::Player& player : city.players) player.host->site = player_site;
   for (const SimulatedCity::Replica& replica : city.replicas)
     replica.host->site = first_shard_site + static_cast<int>(to_number(replica.shard));
