@@ -23,8 +23,8 @@ a healthy district. So a view still withholds a group only if it could show both
 The new check first failed for two reasons of its own. An outage of the log makes three steps span a second, so it now counts an outage as one step. And requests can stall while
 a feed is current, so it requires the end of the flag only in a client's last frame. It then found [three causes of late entries](bugs/late-entries.md).
 
-Of 360 runs with random faults at round trips of 60 to 200 ms, none had a wrong view. Three (seeds 115, 199 and 314) had an event gap that the check of events could not explain; that was not traced.
-Two runs of earlier commits ended with an outdated private state. The one that was repeated passed with 100 ms more, so the drain of that test now allows for its round trips.
+Of 360 runs with random faults at round trips of 60 to 200 ms, none had a wrong view. Three (seeds 115, 199 and 314) had an event gap that the check of events could not explain; [later sweeps had none](suspected-bugs.md).
+Two runs of earlier commits ended with a [late private state](bugs/late-private-state.md).
 
 ## Range
 

@@ -12,8 +12,12 @@ The stalls were 4.4, 4.9 and 5.2 s.
 | Eight takeovers in turn | 0.6 s | Players are granted first. One record for all was not built. |
 
 With `SIGTERM`, and `SIGKILL` 0.3 s later, the same setup stalled for 2.8, 3.7 and 5.5 s while other tests ran on those CPUs. The
-replicas' start took longer each time, so they had probably not finished their checkpoints. The harness can't wait for an exit,
-and its checker takes the outage for a stall of a drain. `scenarios/stalls/restart_up.js` restarts `nimbara up` instead.
+replicas' start took longer each time, so they had probably not finished their checkpoints. The harness can't wait for an exit.
+
+`scenarios/full_restart.toml` therefore restarts the replicas only after their notice of 3 s. Its one run had four CPUs of a busy machine for the servers and the bots, and was invalid by the
+bots' lag. It stalled for 5.6, 4.6 and 4.7 s, which include those 3 s, and violated only the limit of 5 s and the view completeness.
+
+`scenarios/stalls/restart_up.js` restarts `nimbara up`, which waits for the exits.
 
 | City, with 1,000 bots on the same four CPUs, without TLS | Stalls |
 |---|---|

@@ -5,7 +5,10 @@
 - **Cause.** Nodes recorded poses only if a type had `weapon_damage`.
 - **Fix.** `apply` also counts placements and earlier definitions. A partition starts to record as well when it gets a
   weapon that an import or an action has made, or an attack. With such a weapon alone, the first shot into a partition
-  without one does not rewind a character.
-- **Rejected.** Recording in every world would cost each turn of an NPC a keyframe, and each player's handoff a
+  without one still missed, as a directed test showed. So every partition now records its player characters, which costs a
+  keyframe per turn; that was not measured.
+- **Still open.** Such a first shot does not rewind a character across a handoff, nor an NPC across a turn.
+- **Rejected.** Recording everything in every world would cost each turn of an NPC a keyframe, and each player's handoff a
   transaction.
-- **Tests.** `CombatTest.WeaponWithoutATypeRewindsItsTarget` and `ChangePlannerTest.RemembersWeapons`.
+- **Tests.** `CombatTest.WeaponWithoutATypeRewindsItsTarget`,
+  `CombatTest.FirstShotOfAWeaponWithoutATypeRewindsATargetInAnotherPartition` and `ChangePlannerTest.RemembersWeapons`.

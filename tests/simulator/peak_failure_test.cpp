@@ -82,5 +82,17 @@ TEST_F(PeakFailureTest, PowerLossOfATenthOfTheNodes) {
   EXPECT_THAT(run_fault(6s).switch_counts, testing::IsEmpty());
 }
 
+// The drain compares each client's balance with the log.
+TEST(PeakOverloadTest, LeaderLossAmongOverloadedGatewaysLeavesNoOutdatedBalance) {
+  PeakCity city({.gateway_count = 4, .node_count = 4});
+  city.calibrate_gateways(2);
+  city.run_load(4s);
+  SimulatedCity::Replica& leader = *city.find_leader();
+  leader.host->cut_power();
+  EXPECT_GT(city.run_load(8s).p99_latency, 250ms);
+  leader.host->restart();
+  city.expect_no_violations();
+}
+
 }  // namespace
 }  // namespace nimbara

@@ -64,15 +64,15 @@ export class LocalCity extends ProcessGroup {
 
   // Returns the id of the launcher's first child that has `argument` on its command line.
   findProcess(argument) {
-    return this.#listProcesses(argument)[0];
+    return this.listProcesses(argument)[0];
   }
 
   // A single node may own none of a test's objects. The launcher restarts them all.
   killNodes() {
-    for (const id of this.#listProcesses("simulate")) process.kill(id, "SIGKILL");
+    for (const id of this.listProcesses("simulate")) process.kill(id, "SIGKILL");
   }
 
-  #listProcesses(argument) {
+  listProcesses(argument) {
     const tasks = `/proc/${this.getProcessId("up")}/task`;
     return fs
       .readdirSync(tasks)

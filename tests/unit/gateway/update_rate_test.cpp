@@ -142,5 +142,27 @@ TEST_F(UpdateRateTest, BusyThreadSharesItsSessionsWithAnIdleOne) {
   EXPECT_EQ(count_missed_own_steps(players_.front(), first_tick), 0U);
 }
 
+// The cloud machines of docs/operations/scaling.md lost over 20% of their CPU time to the
+// hypervisor. If the rest is too little, frames skip steps, and the clock keeps its rate.
+TEST_F(UpdateRateTest, KnownDefectBusyGatewayWithStolenCpuTimeSkipsSteps) {
+  SimulatedHost& gateway = add_gateway();
+  for (int index = 0; index < 60; ++index) add_walker(make_pose(-5 - index % 8, index / 8.0), 0);
+  const auto measure_missed_steps = [&](Duration send_duration, Duration pause_duration) {
+    gateway.send_duration = send_duration;
+    cluster_.run_for(1s);
+    const Tick first_tick = get_tick();
+    for (int pause_count = 0; pause_count < 10; ++pause_count) {
+      gateway.pause();
+      cluster_.run_for(pause_duration);
+      gateway.resume();
+      cluster_.run_for(390ms - pause_duration);
+    }
+    return count_missed_own_steps(players_.front(), first_tick);
+  };
+  EXPECT_EQ(measure_missed_steps(400us, 80ms), 0U);
+  EXPECT_EQ(measure_missed_steps(700us, 0ms), 0U);
+  EXPECT_GT(measure_missed_steps(700us, 80ms), 0U);
+}
+
 }  // namespace
 }  // namespace nimbara
