@@ -17,3 +17,7 @@ An independent model tester of that fix found them. A lost lending counted as a 
 again; it now cancels out. An item that lost records had created left before it entered, so the counts were equal although
 it stayed; an id of the shard itself now counts as one entry. The tests are `repair_loses_item_of_borrowed_recipient.js`
 and `repair_loses_item_that_came_back.js`.
+
+The same tester showed the cost above: a stack that lost records had merged is recovered beside the merged units. The surviving
+logs are the same if the recipient has given it away and got other units, so the repair can't tell. It keeps the stack, because
+staff can discard a duplicate. `open/backup/repair_recovers_merged_stack.js` is expected to fail.

@@ -10,7 +10,7 @@ import { createNamedReturnButton } from "./return_dialog.js";
 const pageEntryCount = 50;
 const refreshIntervalMs = 1000;
 
-function createPlayerButtons({ account, character: number = 1, characters, is_online, is_frozen, is_allowlisted, ban }) {
+function createPlayerButtons({ id, account, character: number = 1, characters, is_online, is_frozen, is_allowlisted, ban }) {
   const character = characters.length > 1 ? number : null;
   const subject = getObjectName({ account, character });
   const create = (label, endpoint, fixed) => createOperationButton(label, endpoint, { subject, fixed: { account, character, ...fixed } });
@@ -25,7 +25,7 @@ function createPlayerButtons({ account, character: number = 1, characters, is_on
     characters[number - 1]?.status === "deleted" && create("Undelete", "undelete"),
     is_online && create("Kick", "kick"),
     ban ? [createForUser("Extend ban", "ban"), createForUser("Unban", "unban")] : createForUser("Ban", "ban"),
-    createForUser("Erase user", "erase"),
+    createForUser("Erase user", "erase", { character_id: id }),
   ];
 }
 

@@ -125,6 +125,7 @@ void TransferRepair::collect_lost_sendings(ShardId source, ShardId destination) 
         sequence <= get_transfers(destination).get_last_imported_sequence(source) &&
         (sequence > sequences.last_forwarded() || has_other_entry(sent.messages, forwarded))) {
       lost.messages[forwarded.message().id()] = &forwarded.message();
+      ++lost.message_counts[forwarded.message().id()];
       for (const proto::Object& item : forwarded.message().items()) {
         ++lost.item_counts[item.id()];
         lost.items.try_emplace(item.id(), &item, forwarded.message().sender());
@@ -261,9 +262,13 @@ Arrivals TransferRepair::collect_lost_imports(std::vector<std::string>& repairs)
                                  &message = forwarded.message()] {
           for (const proto::Object& item : message.items()) items[item.id()].push_back(&item);
         };
+        // A return that follows its sender may come back after lost records have sent it.
+        const bool has_come_back =
+            --lost_sendings_[to_number(destination)].message_counts[id] < 0 &&
+            forwarded.message().is_returned() && !forwarded.message().has_loan();
         // Lost records have passed it on, or have sent what it returns.
         if (lost_sendings_[to_number(source)].messages.contains(id) ||
-            (passed != passed_messages.end() &&
+            (passed != passed_messages.end() && !has_come_back &&
              !lost_sendings_[to_number(destination)].needs_return(*passed->second,
                                                                   forwarded.message()))) {
           paid_message_ids_.insert(id);

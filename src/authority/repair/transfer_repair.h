@@ -54,6 +54,8 @@ class TransferRepair {
     // By root: Import.imported_message_sequences of the departure with that epoch.
     std::map<std::uint64_t, std::vector<std::uint64_t>> imported_sequences;
     HashMap<std::uint64_t, int> item_counts;  // How often each item was sent.
+    // How often each message was sent, less its lost imports that collect_lost_imports has seen.
+    HashMap<std::uint64_t, int> message_counts;
     // By id: an item as it was sent, and its holder or sender.
     std::map<std::uint64_t, std::pair<const proto::Object*, std::uint64_t>> items;
   };

@@ -1,3 +1,5 @@
+#include <fmt/core.h>
+
 #include "operations/console/api_error.h"
 #include "operations/console/endpoint.h"
 #include "operations/console/eraser.h"
@@ -18,6 +20,17 @@ bool wait_for_registrations(const Backend& backend, Instant deadline) {
   }
 }
 
+// After an erasure, the account may belong to a new user.
+void require_character(const Backend& backend, const std::string& account, const std::string& id) {
+  const auto has_id = [&](const UserCharacter& character) {
+    return std::to_string(to_number(character.id)) == id;
+  };
+  if (std::ranges::any_of(backend.city.list_characters(account), has_id)) return;
+  throw ApiError(
+      ErrorStatus::not_found,
+      fmt::format("the account has no character {}; its user may be erased already", id));
+}
+
 // It precedes the mark, so that the staff log has the member after a crash too.
 Operation save_request(Backend& backend, const ApiRequest& request,
                        const std::set<ObjectId>& characters) {
@@ -36,6 +49,8 @@ HttpResponse erase_account(Backend& backend, const ApiRequest& request) {
   backend.city.require_current_state();
   if (!wait_for_registrations(backend, request.deadline))
     throw ApiError(ErrorStatus::unavailable, "the console has not caught up with shard 0");
+  if (request.arguments.contains("character_id"))
+    require_character(backend, account, request.arguments["character_id"]);
   std::set<ObjectId> characters{backend.city.resolve_account(account)};
   Operation operation = save_request(backend, request, characters);
   const std::optional<proto::AccountReply> reply =
@@ -75,7 +90,10 @@ std::vector<Endpoint> list_erasure_endpoints() {
        Endpoint::Type::operation,
        StaffRole::administrator,
        "Remove a user's personal data for good",
-       {make_account_name(), make_boolean("ends_ban", "true also erases a banned account", false)},
+       {make_account_name(), make_boolean("ends_ban", "true also erases a banned account", false),
+        make_text("character_id", "Refuses unless the user has this character",
+                  /*max_byte_count=*/20)
+            .make_optional()},
        erase_account}};
 }
 

@@ -1,6 +1,7 @@
 #include "operations/history/service/webhook_starts.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
 
@@ -19,7 +20,11 @@ bool WebhookStart::follows_entry(const Entry& entry) const {
 WebhookStarts::WebhookStarts(std::filesystem::path file)
     : file_(std::move(file)), is_file_new_(!std::filesystem::exists(file_)) {
   if (is_file_new_) {
-    write_file();
+    try {
+      write_file();
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("{}; a webhook will need this file", error.what());
+    }
     return;
   }
   try {
