@@ -15,19 +15,15 @@ void PendingLogouts::add_cancellation(const Object& character, std::uint64_t non
   send_logout(key, insert_logout(key, character.data->input().login_epoch(), now), now);
 }
 
-void PendingLogouts::start_lookup(ConnectionId connection, std::string account, ObjectId character,
-                                  NonceFunction get_nonce, Instant now) {
+void PendingLogouts::start_lookup(ConnectionId connection, std::string account,
+                                  ObjectId requested_character, NonceFunction get_nonce,
+                                  Instant now) {
   Lookup& lookup = lookups_.try_emplace(connection, world_).first->second;
   lookup.account = std::move(account);
   lookup.get_nonce = std::move(get_nonce);
   lookup.request_time = now;
   lookup.deadline = now + GatewayTiming::logout_timeout;
-  if (character != ObjectId{}) lookup.set_character(character);
-}
-
-void PendingLogouts::Lookup::set_character(ObjectId id) {
-  character = id;
-  topic.replace_topics({{.holder = id}});
+  lookup.requested_character = requested_character;
 }
 
 void PendingLogouts::handle_account_reply(const proto::AccountReply& reply) {
@@ -36,10 +32,17 @@ void PendingLogouts::handle_account_reply(const proto::AccountReply& reply) {
       entry->second.character != ObjectId{}) {
     return;
   }
+  Lookup& lookup = entry->second;
   const proto::UserRow row = read_user_row(reply);
   for (const ObjectId id : list_characters(reply)) {
     const auto* character = find_row_character(row, id);
-    if (character == nullptr || is_playable(*character)) return entry->second.set_character(id);
+    if ((character != nullptr && !is_playable(*character)) ||
+        (lookup.requested_character != ObjectId{} && lookup.requested_character != id)) {
+      continue;
+    }
+    lookup.character = id;
+    lookup.topic.replace_topics({{.holder = id}});
+    return;
   }
   lookups_.erase(entry);
 }

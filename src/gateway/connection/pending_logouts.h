@@ -21,9 +21,9 @@ class PendingLogouts {
   // Sends and repeats the cancellation of the login with `nonce`, which has yet to apply to
   // `character`.
   void add_cancellation(const Object& character, std::uint64_t nonce, Instant now);
-  // Cancels a login once the mirror has its character. If `character` is 0, it asks shard 0 for the
-  // account's default one, under the number of the closed `connection`.
-  void start_lookup(ConnectionId connection, std::string account, ObjectId character,
+  // Asks shard 0 for the account's characters, under the number of the closed `connection`. It then
+  // cancels the login of `requested_character` if that is among them, or of the default one for 0.
+  void start_lookup(ConnectionId connection, std::string account, ObjectId requested_character,
                     NonceFunction get_nonce, Instant now);
   void handle_account_reply(const proto::AccountReply& reply);
   // Call it periodically. It forgets each logout whose login has ended or whose deadline has
@@ -44,11 +44,10 @@ class PendingLogouts {
   struct Lookup {
     explicit Lookup(MirroredWorld& world) : topic(world.get_mirror()) {}
 
-    void set_character(ObjectId id);
-
     TopicSet topic;
     std::string account;
-    ObjectId character{};
+    ObjectId requested_character{};
+    ObjectId character{};  // 0 until shard 0 has answered.
     NonceFunction get_nonce;
     Instant request_time;
     Instant deadline;
