@@ -15,3 +15,5 @@
 **Incomplete at first,** as an independent model tester of the clients showed. The duplicate of `House.001-colonly` is
 `House.001-colonly.001`, which replaced `House.001` again. A marker with its own copy number now selects by position
 (`fixed/game_rules/numbered_collision_copy_misses_its_mesh`).
+A model tester of that fix showed that a part outside every box then fell back to an unrelated house. It now keeps the house that it names
+(`second_collision_part_removes_other_house`).

@@ -7,3 +7,6 @@
   behind a bench.
 - **Tests.** `fixed/game_rules/pull_passes_cell_bars`.
 - **Cost.** A pull over a railing above 1.35 m is `OBSTRUCTED`. The checker accepts a refusal only with an obstacle beside the line.
+- **Regressions,** by a model tester of the fix. A ledge, a doorway at an angle and a bench on a slope refused honest pulls, and a jump at the
+  right moment added its height to the allowed one. The test now walks toward the carrier in steps, and lifts only an end that is on the ground
+  (`ledge_prevents_mount`, `doorway_prevents_grapple`, `jump_pulls_prisoner_over_fence`).

@@ -16,3 +16,5 @@
   `position`, or an object as the destination, counts (`fixed/handlers/couple_shifts_fixed_placement`). Whether computed coordinates derive
   from such a read can't be known, so the manual states that the offset is kept. Moving the other object back instead would need no guess,
   but would pull a bus back at each boarding.
+- **Two more cases,** by a model tester of that fix. The latest read of any member now decides for its group, and a search entry counts as a
+  read (`couple_shifts_present_placement`, `search_position_leaves_rider_behind`).

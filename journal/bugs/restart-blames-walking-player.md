@@ -19,3 +19,5 @@
   one. The node now adds up that lead (`fixed/game_rules/dilation_blames_walking_player`).
 
 A client that reconnects gets a second without `on_movement_violation`. Its reports are still refused.
+A gateway that hangs and continues reports that in the same way, since a model tester of the fix showed that case
+(`fixed/game_rules/gateway_pause_blames_walking_player`).

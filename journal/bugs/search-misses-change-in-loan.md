@@ -7,6 +7,8 @@
   cells around the lent position. While the ghost there is still lent to the same root, the remembered state replaces it.
 - **Failed attempt.** Taking the changed root from the store at the commit, when the loan is already closed and the store has no copy.
 - **Rejected.** Borrowing the object again, which takes a round trip for each and counts toward the limit of parties.
+- **Regressions,** by a model tester of the fix. A later loan to the same root revived the remembered state, and it hid the partition's later
+  teleport of the arrived root. Either arrival now ends it (`second_loan_revives_old_change`, `loan_change_hides_later_teleport`).
 - **Tests.** `fixed/handlers/search_misses_change_of_borrowed_object`.
 - **Cost.** Such a search waits for one probe of the feeds.
 

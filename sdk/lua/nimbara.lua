@@ -217,7 +217,7 @@ function nimbara.on_key_claim(handler) end
 ---@class Hit
 ---@field amount integer In before_damage the damage to deal, and afterwards the health lost.
 ---@field health integer In before_damage the health before the hit, and afterwards the health left.
----@field attacker? Object Reading a distant attacker delays the hit, which a teleport of the target then evades.
+---@field attacker? Object Reading a distant attacker delays the hit, which a teleport, a mount or a grapple of the target then evades.
 ---@field target Object
 ---@field weapon? Object Only an attack has this field and the later ones.
 ---@field weapon_type? string
@@ -410,8 +410,8 @@ function nimbara.find_path(start, destination, options) end
 ---@return PathFailure?
 function nimbara.set_destination(npc, speed, destination, options) end
 
----Makes `child` follow every move of `parent`. If the handler has placed one of them after reading the other's `position`, or
----at the other, they keep the offset that it has seen, although the other may have moved on while the handler waited.
+---Makes `child` follow every move of `parent`. If the handler has placed one of them after reading the other's `position` or
+---finding it in a search, or at the other, they keep the offset that it has seen, although the other may have moved on while the handler waited.
 ---@param child Object
 ---@param parent Object
 function nimbara.couple(child, parent) end

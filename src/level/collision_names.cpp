@@ -100,10 +100,19 @@ class TargetFinder {
   std::optional<ScopedName> find_target(std::size_t index, const NameMarker& marker) {
     const std::optional<std::size_t> parent_index = nodes_[index].parent_index;
     ScopedName parent = parent_index ? get_scoped_name(nodes_[*parent_index]) : ScopedName{};
-    for (std::string stem : marker.target_stems) {
-      if (!marker.copy_number.empty()) stem = remove_number(stem, '.');
+    for (const std::string& stem : marker.target_stems) {
       // A name such as "House.001-colonly" selects one copy. Its own copies select by position.
       const bool has_number = remove_number(stem, '.') != stem;
+      if (has_number && !marker.copy_number.empty()) {
+        const std::string base = remove_number(stem, '.');
+        if (parent_index && remove_number(parent.second, '.') == base &&
+            !is_group(nodes_[*parent_index].definition))
+          return parent;
+        if (const auto copies = copies_.find({parent_index, base}); copies != copies_.end()) {
+          if (const auto copy = find_enclosing_copy(index, copies->second, {}))
+            return get_scoped_name(nodes_[*copy]);
+        }
+      }
       const bool names_parent =
           !stem.empty() && (has_number ? parent.second : remove_number(parent.second, '.')) == stem;
       if (names_parent && !is_group(nodes_[*parent_index].definition)) return parent;

@@ -196,9 +196,33 @@ bool is_segment_free(const LocalGeometry& geometry, Vector3 start, Vector3 end) 
 }
 
 bool can_reach_position(const LocalGeometry& geometry, Vector3 start, Vector3 end) {
-  ReportState state{start, std::numeric_limits<std::int32_t>::max(), start.z};
-  return is_segment_free(geometry, start, end) || try_walk(geometry, end, state) ||
-         try_wide_detour(geometry, end, state);
+  if (has_free_passage(geometry, start, end)) return true;
+  // It heads for `end` again after each step, so it slides through a doorway.
+  constexpr double step_length = 0.25 * quanta_per_meter;
+  Vector3 position = start;
+  for (double allowance = 2 * get_distance(start, end); allowance > 0; allowance -= step_length) {
+    const glm::dvec3 offset{end.x - position.x, end.y - position.y, 0};
+    const double distance = glm::length(offset);
+    if (distance <= 2 * body_radius) return has_free_passage(geometry, position, end);
+    const Vector3 next =
+        walk_body(geometry, position, to_displacement(offset * (step_length / distance)));
+    if (next == position || !is_segment_free(geometry, position, next)) break;
+    position = next;
+  }
+  return false;
+}
+
+bool can_jump_across(const LocalGeometry& geometry, Vector3 start, Vector3 end) {
+  // It lifts the core as high as a jump and a step lift the feet, unless they are in the air
+  // already.
+  const auto lift_position = [&](Vector3 position) {
+    return position +
+           Vector3{0, 0, find_walkable_support(geometry, position) ? to_quanta(0.85) : 0};
+  };
+  const Vector3 first = lift_position(start);
+  const Vector3 second = lift_position(end);
+  return is_segment_free(geometry, start, first) && is_segment_free(geometry, first, second) &&
+         is_segment_free(geometry, second, end);
 }
 
 ReportState make_report_state(const LocalGeometry& geometry, const ReportLimits& limits,

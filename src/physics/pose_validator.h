@@ -35,6 +35,7 @@ struct ReportState {
 [[nodiscard]] bool is_segment_free(const LocalGeometry& geometry, Vector3 start, Vector3 end);
 // Like is_segment_free, but the body may also follow the ground, or pass beside a narrow obstacle.
 [[nodiscard]] bool can_reach_position(const LocalGeometry& geometry, Vector3 start, Vector3 end);
+[[nodiscard]] bool can_jump_across(const LocalGeometry& geometry, Vector3 start, Vector3 end);
 
 // Returns the state of a body that the server has placed or moved so far.
 [[nodiscard]] ReportState make_report_state(const LocalGeometry& geometry,

@@ -11,7 +11,6 @@
 #include "game/actions/privileged_actions.h"
 #include "game/actions/staff.h"
 #include "game/actions/trade.h"
-#include "game/space/reach.h"
 #include "game/transaction/objects.h"
 #include "protocol/codec/conversions.h"
 
@@ -265,7 +264,7 @@ ObjectId run_rule(Transaction& transaction, const ParsedAction& parsed) {
   } else if (parsed.parties.empty()) {
     run_untargeted_rule(transaction, action);
   } else {
-    require_in_reach(transaction, get_sight_origin(transaction, transaction.get_actor()), target);
+    require_group_reach(transaction, target);
     require_target_kind(action, get_kind(target));
     run_nearby_rule(transaction, action, target);
   }

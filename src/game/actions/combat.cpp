@@ -49,7 +49,7 @@ void send_attack(Transaction& transaction, ObjectId target, const proto::Action:
   proto::MessagePayload payload;
   proto::MessagePayload::HealthChange& change = *payload.mutable_health_change();
   change.set_amount(-std::int64_t{weapon_state.weapon_damage()});
-  Pose origin = get_sight_origin(transaction, actor);
+  Pose origin = actor.pose;
   origin.velocity = get_limited_velocity(transaction, actor);  // The muzzle may lead by it.
   *change.mutable_origin() = to_proto(origin);
   const double default_range_mm =

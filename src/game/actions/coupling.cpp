@@ -7,6 +7,7 @@
 #include "game/actions/loans.h"
 #include "game/space/level_body.h"
 #include "game/space/motion.h"
+#include "game/space/reach.h"
 #include "game/space/speed.h"
 #include "game/space/speed_limit.h"
 #include "game/space/terrain.h"
@@ -160,10 +161,14 @@ Vector3 get_limited_velocity(const Transaction& transaction, const Object& membe
                         member.pose.velocity);
 }
 
-Pose get_sight_origin(const Transaction& transaction, const Object& member) {
-  if (member.data->links().empty()) return member.pose;
-  const Object& root = find_root(transaction.get_store(), member);
-  return is_cut_off(transaction, member, root) ? root.pose : member.pose;
+void require_group_reach(const Transaction& transaction, const Object& target) {
+  require_in_reach(transaction, target);
+  const Object actor = transaction.get_actor();
+  if (actor.data->links().empty()) return;
+  const Object& root = find_root(transaction.get_store(), actor);
+  if (find_root(transaction.get_store(), target).id != root.id &&
+      is_cut_off(transaction, actor, root))
+    require_line_of_sight(transaction, root.pose, target);
 }
 
 // The reports of the other members move nothing.

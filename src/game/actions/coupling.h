@@ -17,9 +17,9 @@ struct Steering {
 // Returns the velocity of `member` within the speed limit of its group. Its latest step may exceed
 // that by a fall, or by the distance of late pose reports.
 [[nodiscard]] Vector3 get_limited_velocity(const Transaction& transaction, const Object& member);
-// Returns the pose from which `member` reaches and shoots. It is that of the steering root if the
-// group has taken the member through a wall.
-[[nodiscard]] Pose get_sight_origin(const Transaction& transaction, const Object& member);
+// Like require_in_reach. If the actor's group has taken it through a wall, the steering root must
+// also see a target outside the group.
+void require_group_reach(const Transaction& transaction, const Object& target);
 // Call it after the pose of the group of `member` was set, so that no earlier report undoes that.
 void invalidate_group_reports(Transaction& transaction, ObjectId member);
 

@@ -129,17 +129,6 @@ class BodyStepper {
   physics::Violation violation_ = physics::Violation::none;
 };
 
-bool can_jump_across(const physics::LocalGeometry& geometry, Vector3 start, Vector3 end) {
-  // It lifts the core as high as a jump and a step lift the feet.
-  const std::int32_t height = std::max(start.z, end.z) + to_quanta(0.85);
-  const Vector3 first{start.x, start.y, height};
-  const Vector3 second{end.x, end.y, height};
-  return std::abs(end.z - start.z) <= quanta_per_meter &&
-         physics::is_segment_free(geometry, start, first) &&
-         physics::is_segment_free(geometry, first, second) &&
-         physics::is_segment_free(geometry, second, end);
-}
-
 bool test_passage(const ObstacleMap& obstacles, const Pose& start, Vector3 end,
                   bool (*can_pass)(const physics::LocalGeometry&, Vector3, Vector3),
                   std::size_t max_test_count) {
@@ -186,7 +175,7 @@ bool can_body_pass(const ObstacleMap& obstacles, const Pose& start, Vector3 end)
 bool can_pull_body(const ObstacleMap& obstacles, const Pose& start, Vector3 end) {
   constexpr std::size_t max_test_count = 100'000;
   return test_passage(obstacles, start, end, physics::can_reach_position, max_test_count) ||
-         test_passage(obstacles, start, end, can_jump_across, max_test_count);
+         test_passage(obstacles, start, end, physics::can_jump_across, max_test_count);
 }
 
 }  // namespace nimbara::game

@@ -20,14 +20,13 @@ void require_line_of_sight(const Transaction& transaction, const Pose& origin,
   require(!obstacles->is_line_obstructed(origin, end), proto::RESULT_OBSTRUCTED);
 }
 
-void require_in_reach(const Transaction& transaction, const Pose& sight_origin,
-                      const Object& target) {
+void require_in_reach(const Transaction& transaction, const Object& target) {
   const Pose pose = transaction.get_actor().pose;
   const double distance_m = to_meters(get_distance(pose.position, target.pose.position));
   require(pose.instance == target.pose.instance &&
               distance_m <= transaction.get_definition().interaction_radius_m(),
           proto::RESULT_OUT_OF_RANGE);
-  require_line_of_sight(transaction, sight_origin, target);
+  require_line_of_sight(transaction, pose, target);
 }
 
 }  // namespace nimbara::game

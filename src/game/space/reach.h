@@ -9,7 +9,6 @@ namespace nimbara::game {
 void require_line_of_sight(const Transaction& transaction, const Pose& origin,
                            const Object& target);
 // Requires that `target` is within the actor's interaction radius and line of sight.
-void require_in_reach(const Transaction& transaction, const Pose& sight_origin,
-                      const Object& target);
+void require_in_reach(const Transaction& transaction, const Object& target);
 
 }  // namespace nimbara::game

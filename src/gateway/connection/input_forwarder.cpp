@@ -20,12 +20,18 @@ InputWriter InputForwarder::make_input_writer(std::uint64_t login_epoch) {
 
 void InputForwarder::forward_inputs(const Object& character, std::uint64_t login_epoch,
                                     Instant now) {
+  constexpr Duration max_check_delay = 150ms;
   if (!is_client_live(now)) return;
   const InputWriter writer = make_input_writer(login_epoch);
   const GatewayTiming& timing = context_.feeds.links.get_timing();
   queue_.set_resend_interval(timing.input_resend_interval);
   queue_.forward_inputs(character, now, writer);
   resend_check_time_ = now + timing.resend_check_interval;
+  // The moves that a stall of this gateway has delayed count like those of a resumption.
+  if (now > std::exchange(stall_time_, resend_check_time_ + max_check_delay)) {
+    is_resumed_ = true;
+    keep_alive_time_ = now;
+  }
   if (now >= keep_alive_time_) {
     keep_alive_time_ = now + GatewayTiming::keep_alive_interval;
     writer.add_input().mutable_keep_alive()->set_is_resumption(std::exchange(is_resumed_, false));

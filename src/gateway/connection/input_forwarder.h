@@ -35,6 +35,7 @@ class InputForwarder {
   InputQueue queue_;
   Instant request_time_ = Instant::min();
   Instant keep_alive_time_ = Instant::min();
+  Instant stall_time_ = Instant::max();  // A later call of forward_inputs is overdue.
   bool is_resumed_ = false;
   Instant resend_check_time_ = Instant::min();
 };

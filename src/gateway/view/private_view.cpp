@@ -1,6 +1,7 @@
 #include "gateway/view/private_view.h"
 
 #include "game/transaction/constants.h"
+#include "game/transaction/objects.h"
 #include "protocol/codec/conversions.h"
 #include "protocol/codec/districts.h"
 #include "protocol/game.pb.h"
@@ -57,6 +58,33 @@ std::vector<Topic> list_inspection_topics(const Object& holder, const Pose& pose
     for (cell.x = first.x; cell.x <= last.x; ++cell.x) topics.push_back({proto::LAYER_FINE, cell});
   }
   return topics;
+}
+
+// Returns the last of the member's chain of parents that the gateway has.
+const Object& find_last_parent(const ObjectStore& store, const Object& member) {
+  const Object* last = &member;
+  HashSet<ObjectId> visited_ids{member.id};
+  while (const Object* parent =
+             store.find(ObjectId{game::get_public_state(*last->data).parent()})) {
+    if (!visited_ids.insert(parent->id).second) break;
+    last = parent;
+  }
+  return *last;
+}
+
+// As for an action, a member that its group has taken behind a wall needs the sight of the root
+// too.
+bool can_see_holder(const MirroredWorld& world, const game::Terrain& terrain,
+                    const Object& character, const Object& holder) {
+  const auto can_see = [&](const Object& viewer, const Object& target) {
+    return !world.get_doors().is_line_obstructed(terrain, viewer.pose, target.pose.position);
+  };
+  if (!can_see(character, holder)) return false;
+  if (character.data->links().empty() || terrain.find_level(character.pose.instance) == nullptr)
+    return true;
+  const Object& root = find_last_parent(world.get_store(), character);
+  return root.pose.position == character.pose.position || can_see(root, character) ||
+         can_see(root, holder) || find_last_parent(world.get_store(), holder).id == root.id;
 }
 
 }  // namespace
@@ -170,8 +198,7 @@ void PrivateView::follow_inspection(const Object& character, double interaction_
   inspection_->awaits_level = terrain == nullptr;
   inspection_->is_accessible =
       holder != nullptr && is_accessible(*holder, character, interaction_radius_m) &&
-      (terrain == nullptr ||
-       !world_.get_doors().is_line_obstructed(*terrain, character.pose, holder->pose.position));
+      (terrain == nullptr || can_see_holder(world_, *terrain, character, *holder));
   if (!inspection_->is_accessible) {
     inspection_topic_.replace_topics({});
   } else {

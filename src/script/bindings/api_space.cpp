@@ -221,6 +221,9 @@ int find_nearby(lua_State* state, Invocation& invocation) {
   for (lua_Integer count = 0; const Object& object : objects) {
     if (object.id == origin) continue;
     transaction.record_pose_read(object.id);
+    if (const Object* present = transaction.get_store().find(object.id))
+      invocation.get_replay_offsets().record_read({&object.id, 1},
+                                                  present->pose.position - object.pose.position);
     push_nearby_object(state, transaction.get_content(), object,
                        get_distance_m(center, object.pose));
     lua_rawseti(state, -2, ++count);

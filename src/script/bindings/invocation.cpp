@@ -124,7 +124,8 @@ Pose Invocation::read_root_pose(const Object& root) {
 
 Pose Invocation::read_root_coordinates(const Object& root) {
   const Pose pose = read_root_pose(root);
-  replay_offsets_.record_read(root.id, root.pose.position - pose.position);
+  replay_offsets_.record_read(transaction_.get_store().collect_group(root),
+                              root.pose.position - pose.position);
   return pose;
 }
 

@@ -2,11 +2,13 @@
 
 namespace nimbara::script {
 
-void ReplayOffsets::record_read(ObjectId root, Vector3 offset) {
-  if (offset == Vector3{}) {
-    read_offsets_.erase(root);
-  } else {
-    read_offsets_[root] = offset;
+void ReplayOffsets::record_read(std::span<const ObjectId> group, Vector3 offset) {
+  for (const ObjectId member : group) {
+    if (offset == Vector3{}) {
+      read_offsets_.erase(member);
+    } else {
+      read_offsets_[member] = offset;
+    }
   }
 }
 

@@ -12,8 +12,8 @@ namespace nimbara::script {
 
 class ReplayOffsets {
  public:
-  // `offset` is the root's present position, less the one that the script has read.
-  void record_read(ObjectId root, Vector3 offset);
+  // `offset` is a member's present position, less the one that the script has read.
+  void record_read(std::span<const ObjectId> group, Vector3 offset);
   // The handler has created or teleported the roots of `group`.
   void record_placement(std::span<const ObjectId> group);
   // Returns the offset that a member of `other_group` had at the placement of `root`, if any.

@@ -7,7 +7,6 @@
 #include "game/actions/doors.h"
 #include "game/actions/health.h"
 #include "game/actions/users.h"
-#include "game/space/reach.h"
 #include "game/transaction/events.h"
 #include "game/transaction/objects.h"
 #include "game/transaction/rate_limit.h"
@@ -34,8 +33,7 @@ std::string sanitize_error(std::string text) {
 void require_nearby(const game::Transaction& transaction, ObjectId target_id) {
   const Object target = transaction.get_object(target_id);
   game::require(target.layers != 0, proto::RESULT_UNKNOWN_TARGET);
-  game::require_in_reach(transaction, game::get_sight_origin(transaction, transaction.get_actor()),
-                         target);
+  game::require_group_reach(transaction, target);
 }
 
 }  // namespace

@@ -57,8 +57,10 @@ void LoanSystem::receive_loan(const proto::Message& message) {
   for (PartyPin* pin : collect_pins()) {
     if (pin->has_party(loan.usable_root_ids)) pin->record_progress(loan.arrival_time);
   }
-  for (const ObjectId root : loan.usable_root_ids)
+  for (const ObjectId root : loan.usable_root_ids) {
+    writer_.get_loan_changes().mark_restored(root, loan.arrival_time);
     scripts_.get_jobs().get_background_jobs().handle_arrival(root);
+  }
 }
 
 // A request from this partition uses the loan where it is.

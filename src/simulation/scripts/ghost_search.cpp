@@ -46,11 +46,10 @@ bool affects_search(const LoanChange& change, const script::Search& search,
 std::optional<Object> find_unreported_state(const LoanChange& change, const ObjectStore& ghosts,
                                             const LoanTable& loans) {
   const Object* ghost = ghosts.find(change.lent.id);
-  if (const MessageId loan = loans.find_loan(change.lent.id); loan != MessageId{}) {
-    if (loan != change.loan) return std::nullopt;
-  } else if (ghost == nullptr || ObjectId{ghost->data->borrower()} != change.borrower) {
+  const bool is_lent = ghost != nullptr && ObjectId{ghost->data->borrower()} == change.borrower &&
+                       ghost->data->public_state() == change.lent.data->public_state();
+  if (change.is_restored || (!is_lent && loans.find_loan(change.lent.id) != change.loan))
     return std::nullopt;
-  }
   Object root = change.changed;
   if (ghost != nullptr && !change.is_repositioned) root.pose.position = ghost->pose.position;
   return root;

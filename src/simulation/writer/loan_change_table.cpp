@@ -24,4 +24,11 @@ void LoanChangeTable::add_change(LoanChange change) {
   changes_.insert_or_assign(id, std::move(change));
 }
 
+void LoanChangeTable::mark_restored(ObjectId root, Instant now) {
+  const auto entry = changes_.find(root);
+  if (entry == changes_.end() || entry->second.is_restored) return;
+  entry->second.is_restored = true;
+  entry->second.arrival_time = now;
+}
+
 }  // namespace nimbara::simulation

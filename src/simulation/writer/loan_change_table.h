@@ -15,13 +15,16 @@ struct LoanChange {
   bool is_repositioned = false;
   MessageId loan{};
   ObjectId borrower{};
-  Instant arrival_time;  // That of the loan.
+  Instant arrival_time;  // That of the loan, or with is_restored a time after its restore.
+  bool is_restored = false;
 };
 
 class LoanChangeTable {
  public:
   // It also removes the entries that the feeds have long reported.
   void add_change(LoanChange change);
+  // The root has come to the partition, or a later loan of it.
+  void mark_restored(ObjectId root, Instant now);
   [[nodiscard]] std::map<ObjectId, LoanChange>& get_changes() { return changes_; }
 
  private:

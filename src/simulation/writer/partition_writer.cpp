@@ -41,6 +41,7 @@ void PartitionWriter::adopt_object(Object object) {
   pose_history_.detect_weapon(adopted);
   pose_history_.adopt_root(adopted);
   if (adopted.is_root()) record_arrival(adopted.id);
+  if (!adopted.is_lent()) loan_changes_.mark_restored(adopted.id, context_.environment.get_time());
   if (adopted.has_pose) obstacles_.refresh_root(adopted.id);
   // Only a loan defers a link, but a restore may have merged the shards since.
   const bool has_had_districts =
@@ -413,6 +414,8 @@ void PartitionWriter::note_changed_root(const TouchedObject& touched) {
   if (after != nullptr && !touched.before) pose_history_.detect_weapon(*after);
   if (object == nullptr || !object->is_root()) return;
   obstacles_.refresh_root(touched.id);
+  if (after == nullptr || !after->is_lent())
+    loan_changes_.mark_restored(touched.id, context_.environment.get_time());
   // The next transaction may run before the partition takes changed_roots_.
   if (!touched.before) creation_gate_.refresh_root(*object, CreationGate::Cause::creation);
   changed_roots_.push_back({touched.id,
