@@ -200,7 +200,9 @@ bool can_reach_position(const LocalGeometry& geometry, Vector3 start, Vector3 en
   // It heads for `end` again after each step, so it slides through a doorway.
   constexpr double step_length = 0.25 * quanta_per_meter;
   Vector3 position = start;
-  for (double allowance = 2 * get_distance(start, end); allowance > 0; allowance -= step_length) {
+  const auto max_step_count =
+      static_cast<int>(std::ceil(2 * get_distance(start, end) / step_length));
+  for (int count = 0; count < max_step_count; ++count) {
     const glm::dvec3 offset{end.x - position.x, end.y - position.y, 0};
     const double distance = glm::length(offset);
     if (distance <= 2 * body_radius) return has_free_passage(geometry, position, end);
