@@ -56,6 +56,6 @@ added nine passages. A model checked them by reading; the `systemctl` commands w
 | Moving a city; stopping it under systemd; `uncouple` without a parent; the C clients are in no package | Page |
 | The packages' links and import files | [Fixed](packaged-manual-links.md) |
 | A restore without a history logged an error | Fixed: it logs where the new history starts (`restore_without_history_logs_error.js`). |
-| Overtaking events; the secret's rotation; `NIMBARA_JOIN_TOKEN` under `up`; a bag with over 128 items | Fixed earlier |
+| Overtaking events; the secret's rotation; `NIMBARA_JOIN_TOKEN` under `up`; a bag with over 128 items; the player limit after a restore | Fixed earlier |
 | A hung node's repeated timeouts; a full shard's timers; a stopped shard's effects; `--from-replicas` | The promise stays; see the README's known issues. |
-| Area events from 0.25 s before an entry; a taken key among over 16 MiB of placements; the player limit after a restore of several shards; a crossing of over 4 slots; snapshots above 8 GiB; metrics without TLS | The promise stays, and the other page states where the system falls short of it. |
+| Area events from 0.25 s before an entry; a taken key among over 16 MiB of placements; a crossing of over 4 slots; snapshots above 8 GiB; metrics without TLS | The promise stays, and the other page states where the system falls short of it. |
