@@ -16,4 +16,5 @@
 An independent model tester found both. A process that took the row of a node that was retired long ago could replace no
 other, so a power loss left one false failure; it now still can. After an upgrade the running nodes were unknown, so one that
 returned counted as the replacement of another; they are now taken from the open sessions. The tests are
-`retired_node_causes_false_failure.js` and `NodeThatReturnsAfterAnUpgradeReplacesNoOther`.
+`RetiredNodeTakesNoReplacementFromAFailedOne` and `NodeThatReturnsAfterAnUpgradeReplacesNoOther`. On overloaded CPUs, the tester's
+script for the first failed in 1 of about 20 runs, with both former nodes listed. That fits the cost above, but was not traced.

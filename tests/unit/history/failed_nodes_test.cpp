@@ -111,6 +111,14 @@ TEST_F(FailedNodesTest, NodeThatReturnsAfterAnUpgradeReplacesNoOther) {
   EXPECT_THAT(list_failed_names(), ElementsAre("b"));
 }
 
+TEST_F(FailedNodesTest, RetiredNodeTakesNoReplacementFromAFailedOne) {
+  take_over("c", "reason: REASON_DRAINED");
+  for (const char* name : {"d", "e"}) start_node(name);
+  take_over("a", "reason: REASON_TIMEOUT silence_ms: 2500");
+  take_over("b", "reason: REASON_TIMEOUT silence_ms: 3500");
+  EXPECT_THAT(list_failed_names(), IsEmpty());
+}
+
 TEST_F(FailedNodesTest, ListsANodeThatDoesNotReachItsNewShard) {
   for (const char* name : {"a", "b"})
     take_over(name, "reason: REASON_DRAINED is_changing_shard: true");
