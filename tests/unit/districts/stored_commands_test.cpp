@@ -29,6 +29,11 @@ class StoredCommandsTest : public testing::Test, protected DistrictCity {
                          "ban { expiry_wall_time_us: 9000000000000000000 } }"),
               proto::RESULT_OK);
     cluster.run_for(2s);
+    for (const Replica& replica : replicas) {
+      if (replica.shard == user_shard) replica.host->site = 1;
+    }
+    nodes[user_shard]->site = 1;
+    cluster.get_network().set_round_trip(0, 1, 300ms);
     cluster.get_network().heal();
     cluster.run_for(20s);
 
@@ -52,16 +57,20 @@ class StoredCommandsTest : public testing::Test, protected DistrictCity {
     }
   }
 
-  // The notices before it take several imports, so a query overtakes it.
+  // The padded notices before it take 8 round trips, so a query overtakes it.
   void store_unban(proto::ShardState& state) const {
-    constexpr std::uint64_t entry_count = 20'000;
+    constexpr std::uint64_t entry_count = 2'000;
     const ShardId shard{state.definition().shard()};
     for (std::uint64_t sequence = 1; sequence <= entry_count; ++sequence) {
       proto::ForwardedMessage& forwarded = *state.add_forwarded_messages();
       forwarded.set_destination_shard(user_shard);
       forwarded.set_sequence(sequence);
-      if (sequence < entry_count)
-        forwarded.set_deleted_object(to_number(make_object_id(shard, {}, 100 + sequence)));
+      if (sequence == entry_count) break;
+      forwarded.set_deleted_object(to_number(make_object_id(shard, {}, 100 + sequence)));
+      proto::ForwardedMessage::GetReflection()
+          ->MutableUnknownFields(&forwarded)
+          ->AddLengthDelimited(
+              /*number=*/10'000, std::string(std::size_t{16} << 10U, 'x'));
     }
     proto::ShardSequences& sequences = *state.add_shard_sequences();
     sequences.set_shard(user_shard);
