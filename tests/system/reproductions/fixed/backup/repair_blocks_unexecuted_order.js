@@ -1,6 +1,7 @@
-// Shard 1 loses a payment between two other players. Shard 0, which has the service character and Ada, loses nothing. While its node
-// is down, an `invoke` for Ada gets status 202. `restore --from-replicas` gives that order the result UNKNOWN although it has never
+// Shard 1 loses a payment between two other players. Shard 0, which has the service character and Ada, loses nothing. While the gateway
+// hangs, an `invoke` for Ada gets status 202. `restore --from-replicas` gives that order the result UNKNOWN although it has never
 // run, so its repetition never pays. In --control the unrelated payment goes the other way, so the gap has no lost sending.
+import assert from "node:assert/strict";
 import { Cluster, IS_CONTROL, PAYMENT_SCRIPT, expectEqual, requireOk, sleep, teleportPlayer, waitUntil } from "../../harness/index.js";
 import { forceRecovery, restoreInPlace } from "../../harness/recovery.js";
 
@@ -13,8 +14,8 @@ const sendOrder = () => cluster.callApi("invoke", { account: "ada", action: "pay
 await forceRecovery(cluster, 1, false, async () => {
   await requireOk(IS_CONTROL ? carl.actions.remotePay(dora.self.id, 1) : dora.actions.remotePay(carl.self.id, 1));
   await sleep(1500);
-  await cluster.stopProcesses("node-0");
-  await waitUntil("the order is pending", async () => (await sendOrder()).status === 202); // A console that is behind refuses it.
+  cluster.sendSignal("gateway-0", "SIGSTOP");
+  assert.equal((await sendOrder()).status, 202);
 });
 for (const client of [ada, carl, dora]) client.abortSession();
 console.log(await restoreInPlace(cluster));
