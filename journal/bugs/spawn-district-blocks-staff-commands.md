@@ -13,3 +13,12 @@
   `ReshardingTest.PutsTheConsolesCharacterInTheFirstDistrict`.
 - **Cost.** Every operation needs shard 0, as it already did with a spawn point there. One sequence gives exactly-once
   delivery, so some shard has to. In an upgraded city, the character moves at the console's first operation.
+
+## A script teleported the character
+
+- **Found by** an independent model tester of the fix.
+- **Symptom.** After an invoke of a "go to player" action, an outage of that player's district blocked every operation.
+- **Fix.** A transaction that teleports the console's character puts it back before it commits.
+- **Rejected, by reasoning.** Refusing the teleport would fail scripts that work for every other actor.
+- **Test.** `fixed/console/script_moves_console_character.js`.
+- **Cost.** A later invoke no longer finds the character at the earlier one's destination. A script that couples it to a vehicle still moves it.

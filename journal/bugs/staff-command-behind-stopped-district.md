@@ -46,3 +46,6 @@ that shard's objects. An unknown target now waits too (`fixed/console/restarted_
 - **Test.** `fixed/console/stopped_district_refuses_unrelated_invoke.js`.
 - **Cost.** A query delays the next operation by 5 s, and a privileged actor that is lent to the stopped district by 20 s. If the
   tombstones of a target lead through the stopped shard, the requester can't tell that it has left, until a probe has fetched it.
+
+The same tester showed that a district with replicas but no node still blocked for 20 s, since its leader answers pings. That leader now
+sends the same report once its map has been empty for 5 s (`fixed/console/script_read_waits_for_district_without_node.js`).

@@ -14,6 +14,8 @@
 - **Found by** an independent model tester of the fix.
 - **Symptom.** One failure stopped a shard and the nodes of another district. That district had no node for 11 to 21 s.
 - **Cause.** The pool ordered two moves from the stopped shard, and counted them against their receiver.
-- **Fix.** An overdue move counts only if its donor has reported since. Otherwise that donor gets no further order.
-- **Tests.** `NodePoolTest.MovesFromAStoppedShardDoNotCountAgainstTheReceiver`, `fixed/nodes/lost_moves_starve_healthy_district.js`.
+- **Fix.** An overdue move counts only if its donor has since reported one node less. A silent donor gets no further order.
+- **Failed attempt.** Any later report of the donor was taken as a confirmation. After a leader change at distant sites it is none, which the
+  same tester showed with `fixed/nodes/donor_failover_starves_district.js`.
+- **Tests.** `NodePoolTest.MovesFromAStoppedShard...` and `OrdersThatADonorHasMissed...`, `fixed/nodes/lost_moves_starve_healthy_district.js`.
 - **Cost.** None. The lost move still takes 1 s.

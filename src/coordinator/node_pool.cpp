@@ -129,12 +129,13 @@ ShardId NodePool::add_arrival(District& district, std::uint64_t nonce, const Arr
   return get_shard(district);
 }
 
-// A donor that has not reported since the move has stopped, so no node dials the receiver.
+// An order is lost if the donor's leader fails. No node dials the receiver then.
 void NodePool::handle_overdue_arrival(District& receiver, const Arrival& arrival) {
   District* donor = arrival.donor ? &districts_[to_number(*arrival.donor)] : nullptr;
-  if (donor == nullptr || donor->report_time > arrival.placement_time)
+  const bool has_reported = donor != nullptr && donor->report_time > arrival.placement_time;
+  if (donor == nullptr || (has_reported && donor->report.node_count() <= arrival.donor_node_count))
     return receiver.overdue_placement_times.push_back(arrival.placement_time);
-  donor->report.set_movable_node_count(0);
+  if (!has_reported) donor->report.set_movable_node_count(0);
   const auto move = std::ranges::find(receiver.move_times, arrival.placement_time);
   if (move != receiver.move_times.end()) receiver.move_times.erase(move);
 }
@@ -161,7 +162,8 @@ void NodePool::add_move(District& donor, District& receiver, Instant now, proto:
   if (receiver.report.node_count() == 0) receiver.move_times.push_back(now);
   proto::Placement& placement = *moves.add_placements();
   placement.set_nonce(++last_nonce_);
-  placement.set_shard(to_number(add_arrival(receiver, last_nonce_, {now, get_shard(donor)})));
+  placement.set_shard(to_number(
+      add_arrival(receiver, last_nonce_, {now, get_shard(donor), donor.report.node_count()})));
 }
 
 proto::NodeMoves NodePool::plan_moves(District& donor, Instant now) {

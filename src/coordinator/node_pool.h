@@ -32,7 +32,8 @@ class NodePool {
  private:
   struct Arrival {
     Instant placement_time;
-    std::optional<ShardId> donor;  // Absent for a node that has asked for its placement.
+    std::optional<ShardId> donor;        // Absent for a node that has asked for its placement.
+    std::uint32_t donor_node_count = 0;  // What the donor reports once that node drains.
   };
 
   struct District {

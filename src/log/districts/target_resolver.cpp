@@ -152,6 +152,7 @@ void TargetResolver::handle_query(proto::TargetQuery query) {
 
 void TargetResolver::handle_applied() {
   ++applied_record_count_;
+  update_nodeless_start_time();
   for (; !deferred_queries_.empty() &&
          deferred_queries_.front().due_record_count <= applied_record_count_;
        deferred_queries_.pop_front()) {
@@ -163,6 +164,11 @@ void TargetResolver::handle_applied() {
     deliver_resolution(unconfirmed_refusals_.front().resolution);
   }
   request_confirmation();
+}
+
+void TargetResolver::update_nodeless_start_time() {
+  if (!authority_.get_metadata().map.partitions().empty()) return nodeless_start_time_us_.reset();
+  if (!nodeless_start_time_us_) nodeless_start_time_us_ = proposer_.get_world_time_us();
 }
 
 void TargetResolver::request_confirmation() {
@@ -201,6 +207,13 @@ void TargetResolver::route_query(proto::TargetQuery query) {
   query.set_tombstone_epoch(to_number(location.epoch));
   send_query(*location.shard, query);
   if (links_.is_stopped(*location.shard)) report_stopped_shard(query, *location.shard);
+}
+
+void TargetResolver::report_lack_of_nodes(const proto::TargetQuery& query) {
+  if (nodeless_start_time_us_ &&
+      1us * (proposer_.get_world_time_us() - *nodeless_start_time_us_) >= max_failover_duration) {
+    report_stopped_shard(query, ShardId{authority_.get_metadata().definition->shard()});
+  }
 }
 
 void TargetResolver::report_stopped_shard(const proto::TargetQuery& query, ShardId shard) {
@@ -292,7 +305,7 @@ void TargetResolver::resolve_query(const proto::TargetQuery& query, const Object
     recall_loan(query, target);
   }
   waker_.wake_if_dormant(target);
-  if (authority_.find_open_session(target.session) == nullptr) return;
+  if (authority_.find_open_session(target.session) == nullptr) return report_lack_of_nodes(query);
   if (const auto order = order_colocation(*authority_.get_metadata().definition, request,
                                           query.actor(), describe_party(target))) {
     if (request.pulls_target() && order->message().handoff_order().borrower() != 0 &&
@@ -320,6 +333,7 @@ void TargetResolver::order_return(const proto::TargetQuery& query, const Object&
   order.set_actor(query.request().actor());
   if (query.request().has_creation_wait()) order.mutable_creation_wait();
   sessions_.send(borrower.session, message);
+  report_lack_of_nodes(query);
 }
 
 void TargetResolver::send_reply(const proto::TargetQuery& query, proto::TargetReply::Status status,

@@ -22,7 +22,9 @@ class TargetResolver {
         waker_(waker),
         router_(router),
         links_(links),
-        proposer_(proposer) {}
+        proposer_(proposer) {
+    update_nodeless_start_time();
+  }
 
   void handle_request(SessionId requester, const proto::TargetRequest& request);
   void handle_query(proto::TargetQuery query);
@@ -47,6 +49,7 @@ class TargetResolver {
   [[nodiscard]] std::uint64_t get_proposed_record_count() const {
     return applied_record_count_ + proposer_.get_unapplied_record_count();
   }
+  void update_nodeless_start_time();
   // Proposes a read barrier if the oldest refusal has no record to wait for.
   void request_confirmation();
   // Returns whether a proposed batch may create the object.
@@ -64,6 +67,8 @@ class TargetResolver {
                   const Object* target);
   // Tells the requester's node that the route to its target ends at the stopped `shard`.
   void report_stopped_shard(const proto::TargetQuery& query, ShardId shard);
+  // Likewise for this shard, if it has had no node for longer than a failover.
+  void report_lack_of_nodes(const proto::TargetQuery& query);
   void send_query(ShardId shard, const proto::TargetQuery& query);
 
   const Authority& authority_;
@@ -75,6 +80,7 @@ class TargetResolver {
   std::deque<DeferredQuery> deferred_queries_;
   std::deque<UnconfirmedRefusal> unconfirmed_refusals_;
   std::uint64_t applied_record_count_ = 0;
+  std::optional<std::int64_t> nodeless_start_time_us_;  // Absent while the map has a partition.
 };
 
 }  // namespace nimbara::shard

@@ -12,7 +12,6 @@ namespace {
 constexpr Duration ping_interval = 100ms;
 // Longer than most leader changes of the other shard.
 constexpr Duration silence_threshold = 700ms;
-constexpr Duration max_failover_duration = 5s;
 constexpr ShardLinkTimeouts timeouts{.idle_timeout = 60s, .silence_timeout = 3s};
 // Messages other than imports are repeated by their senders, and imports have their own window.
 constexpr std::size_t max_queued_byte_count = std::size_t{8} << 20U;

@@ -13,6 +13,9 @@
 
 namespace nimbara::shard {
 
+// A shard that does not serve for longer counts as stopped.
+inline constexpr Duration max_failover_duration = 5s;
+
 // Links to the neighbouring districts, and from shard 0 to all, always exist; others are dialled on
 // demand and closed when idle. Every message carries the sender's world time, which keeps the
 // clocks in phase.

@@ -7,12 +7,14 @@
 #include "core/planted_bugs.h"
 #include "game/actions/loans.h"
 #include "game/actions/messages.h"
+#include "game/space/motion.h"
 #include "game/transaction/custom_fields.h"
 #include "game/transaction/objects.h"
 #include "game/transaction/recent_transfers.h"
 #include "game/transaction/record_creation.h"
 #include "game/transaction/world_fields.h"
 #include "objects/group_extent.h"
+#include "protocol/codec/districts.h"
 
 namespace nimbara::simulation {
 namespace {
@@ -21,6 +23,20 @@ namespace {
 constexpr std::size_t max_unsent_transaction_byte_count = std::size_t{1} << 20U;
 // All partitions flush overdue actions at the same phases, so that they share a commit and a round.
 constexpr int flush_phase_count = 5;
+
+// A script may teleport the console's character, such as the actor of a "go to" command. It has
+// that pose only until the end of the transaction.
+void restore_console_poses(game::Transaction& transaction) {
+  std::vector<std::pair<ObjectId, Pose>> poses;
+  for (const TouchedObject& touched : transaction.get_editor().get_touched_objects()) {
+    if (!transaction.has_teleported(touched.id)) continue;
+    const Object* root = transaction.get_store().find(touched.id);
+    if (root == nullptr || !root->data->links().empty()) continue;
+    if (const auto pose = find_console_pose(transaction.get_definition(), root->data->unique_key()))
+      poses.emplace_back(touched.id, *pose);
+  }
+  for (const auto& [id, pose] : poses) game::reposition_root(transaction, id, pose);
+}
 
 }  // namespace
 
@@ -274,6 +290,7 @@ game::Transaction PartitionWriter::begin_transaction(ObjectId actor, const char*
 void PartitionWriter::add_derived_changes(game::Transaction& transaction) {
   if (const script::Runtime* runtime = context_.scripts.get_runtime())
     runtime->queue_incapacitations(transaction);
+  if (!context_.definition.districts().empty()) restore_console_poses(transaction);
   // Otherwise the loans with such teleports are stopped ones.
   const bool can_count = can_count_teleports(transaction);
   for (const std::uint64_t id : open_loan_ids_) {

@@ -29,7 +29,7 @@ class NodePoolTest : public testing::Test {
 
   void start_moves(std::uint32_t donor, const proto::NodeMoves& moves) {
     for (const proto::Placement& placement : moves.placements()) {
-      if (donor >= reporting_shard_count) continue;
+      if (donor >= reporting_shard_count || --lost_order_count >= 0) continue;
       --node_counts[donor];
       if (++move_count > lost_move_count) add_arrival(placement.shard(), placement.nonce());
     }
@@ -56,7 +56,8 @@ class NodePoolTest : public testing::Test {
   std::array<std::vector<std::uint64_t>, 4> arrivals;
   bool is_pinned = false;
   int move_count = 0;
-  int lost_move_count = 0;  // The nodes of the first moves never arrive.
+  int lost_move_count = 0;   // The nodes of the first moves never arrive.
+  int lost_order_count = 0;  // No leader receives the first orders.
   std::uint64_t last_nonce = 0;
 };
 
@@ -165,6 +166,17 @@ TEST_F(NodePoolTest, MovesFromAStoppedShardDoNotCountAgainstTheReceiver) {
   run_for(1500ms);
 
   EXPECT_EQ(node_counts[0], 1U);
+}
+
+TEST_F(NodePoolTest, OrdersThatADonorHasMissedDoNotCountAgainstTheReceiver) {
+  node_counts = {2, 2, 2, 6};
+  run_for(1s);
+
+  lost_order_count = 2;
+  node_counts[0] = 0;
+  run_for(2500ms);
+
+  EXPECT_GT(node_counts[0], 0U);
 }
 
 TEST_F(NodePoolTest, SpreadsTheNodesThatJoinedOneDistrictUnlessTheyArePinned) {
