@@ -37,13 +37,15 @@ that shard's objects. An unknown target now waits too (`fixed/console/restarted_
 ## Regression: an action that needed no stopped shard
 
 - **Found by** an independent model tester of the fix.
-- **Symptom.** During an outage of another shard, an invoke that waited 2 s for a node's restart ended as `UNAVAILABLE`, and used up its key.
+- **Symptom.** During an outage of another shard, an invoke that waited 2 s for a node's restart ended as `UNAVAILABLE`, and used up its key. So did a
+  ban that waited for a stall or a failover of its own shard.
 - **Cause.** The node knew only that some shard was stopped.
 - **Fix.** A leader whose route to a target ends at a stopped shard sends the requester's node a `LocateReply`. Only the action that
   waits for that target ends after 1 s. Queries and searches need only leaders, so one that has waited 5 s during an outage ends too.
 - **Rejected, by reasoning.** 5 s for every action: a district may lack a node for longer. A notice from the shard that has the target:
   none arrives during that shard's own failover.
-- **Test.** `fixed/console/stopped_district_refuses_unrelated_invoke.js`.
+- **Tests.** In `fixed/console/`, `stopped_district_refuses_unrelated_invoke.js`, `stopped_district_refuses_ban.js` and
+  `failover_beside_stopped_district_refuses_ban.js`.
 - **Cost.** A query delays the next operation by 5 s, and a privileged actor that is lent to the stopped district by 20 s. If the
   tombstones of a target lead through the stopped shard, the requester can't tell that it has left, until a probe has fetched it.
 
