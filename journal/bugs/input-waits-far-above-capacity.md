@@ -21,5 +21,14 @@ to 4.5 s. Three seeds had exceeded 5 s, and none does. The test's own four seeds
 still exceeded 5 s at four times the capacity, for either role and each of three seeds.
 
 **Still open.** `CapacityTest.KnownDefectFourTimesTheLogsCapacityExceedsFiveSeconds` and `KnownDefectFourTimesTheGatewaysCapacityExceedsFiveSeconds`.
-With 40 seeds, `InputWaitTest.IsAtMostFiveSecondsForAnOverloadedLeader` also has two waits of 5.1 s. A fix needs every periodic message, and the timeouts
-that depend on it, to follow the receiver's load.
+A fix needs every periodic message, and the timeouts that depend on it, to follow the receiver's load.
+
+## The leader answered every queued heartbeat
+
+- **Symptom.** `InputWaitTest.IsAtMostFiveSecondsForAnOverloadedLeader` waited 3.7 to 5.2 s with 100 seeds, and over 5 s with 7.
+- **Cause.** A trace of the leader showed polls of 0.4 to 1.3 s, with up to 31 heartbeats of two nodes in each. Their replies took about a quarter
+  of its time, and a longer poll collected more of them. An action needs several polls.
+- **Fix.** Between two polls, the leader answers a node's first heartbeat at once, and its latest one at the poll. The same seeds wait 2.8 to 4.0 s.
+- **Not built.** Link probes take almost as much time, but each may be a sample that rates the leader.
+- **Test.** Seeds 9 and 57 of that test, which waited 5.1 and 5.2 s.
+- **Cost.** A node gets fewer clock samples from a leader that is behind.

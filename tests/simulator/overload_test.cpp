@@ -52,7 +52,7 @@ TEST_P(InputWaitTest, IsAtMostFiveSecondsForOverloadedGateways) {
   RecordProperty("longest_wait_ms", longest_wait / 1ms);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, InputWaitTest, testing::Values(1, 2, 3, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, InputWaitTest, testing::Values(1, 2, 3, 4, 9, 57));
 
 class EndObserver final : public ClientObserver {
  public:

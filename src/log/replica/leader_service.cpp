@@ -138,6 +138,7 @@ void LeaderService::handle_disconnect(ConnectionId connection) {
   sessions_.handle_disconnect(connection);
   districts_.handle_disconnect(connection);
   accounts_.handle_disconnect(connection);
+  later_heartbeats_.erase(connection);
 }
 
 void LeaderService::record_gateway_contact(ConnectionId connection, Duration wait) {
@@ -146,6 +147,9 @@ void LeaderService::record_gateway_contact(ConnectionId connection, Duration wai
 }
 
 Instant LeaderService::poll(Instant now) {
+  for (const auto& [connection, heartbeat] : std::exchange(later_heartbeats_, {})) {
+    if (heartbeat) answer_heartbeat(connection, *heartbeat, now);
+  }
   // In this order, a woken character gets its pending messages, such as a ban, before its login.
   const Instant delivery_deadline =
       std::min({growth_.poll(now), sessions_.poll(now), dispatcher_.poll(now)});
@@ -190,11 +194,18 @@ void LeaderService::handle_heartbeat(const Request& request) {
   const SessionId session = sessions_.get_session(connection);
   coordinator_.handle_heartbeat(session, heartbeat);
   profiles_.handle_heartbeat(session, heartbeat);
+  const auto [entry, is_first] = later_heartbeats_.try_emplace(connection);
+  if (is_first) return answer_heartbeat(connection, heartbeat, environment_.get_time());
+  entry->second = heartbeat;
+}
+
+void LeaderService::answer_heartbeat(ConnectionId connection, const proto::Heartbeat& heartbeat,
+                                     Instant now) {
+  const SessionId session = sessions_.get_session(connection);
   router_.publish_link(session);
   const bool lacks_shard = std::ranges::any_of(heartbeat.silent_shards(), [&](std::uint32_t shard) {
     return districts_.get_links().check_responsiveness(ShardId{shard});
   });
-  const Instant now = environment_.get_time();
   coordinator_.record_shard_access(session, lacks_shard, now);
   proto::FromReplica message;
   message.mutable_heartbeat_reply()->set_send_time_ns(heartbeat.send_time_ns());

@@ -66,6 +66,7 @@ class LeaderService {
   [[nodiscard]] const ProfileTable& get_profiles() const { return profiles_; }
 
  private:
+  void answer_heartbeat(ConnectionId connection, const proto::Heartbeat& heartbeat, Instant now);
   void subscribe_components();
   void record_step_stages(const proto::Record& record, Instant now);
 
@@ -89,6 +90,9 @@ class LeaderService {
   StageTimers stage_timers_;
   ProfileTable profiles_{authority_};
   RecordSubscribers subscribers_;
+  // The nodes whose first heartbeat since the last poll is answered, with their latest one after
+  // it. A reply supersedes the earlier ones, so a leader that is behind omits those in between.
+  std::map<ConnectionId, std::optional<proto::Heartbeat>> later_heartbeats_;
 };
 
 }  // namespace nimbara::shard
