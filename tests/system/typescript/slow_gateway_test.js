@@ -46,6 +46,24 @@ test("stays after a short delay, without isSlow, and beside an unusable standby"
   }
 });
 
+test("replaces a standby that is slow too, until 30 s after the active gateway's last isSlow", () => {
+  const findStandby = (standbyDelay, time) => {
+    const chooser = new GatewayChooser(["ws://active.invalid"]);
+    chooser.installAdvice(["ws://standby.invalid", "ws://third.invalid"]);
+    const policy = new SwitchPolicy(chooser, 290);
+    for (const [receiveTime, isSlow, delay] of [[0, true, 4], [time, false, standbyDelay]]) {
+      const common = { receiveTime, progressTime: receiveTime, sessionCount: 1, roundTrip: 10 };
+      const active = { ...common, hasWelcome: true, isSlow, minDelay: isSlow ? 30 : 100 };
+      const standby = { ...common, advertisedAddress: "ws://standby.invalid", minDelay: delay, maxDelay: 80 };
+      policy.recordHeartbeat({ isLogStable: true, shard: 0 }, standby, active, 0);
+    }
+    return chooser.findAdvisedGateway("ws://active.invalid");
+  };
+  assert.equal(findStandby(60, 29_000), "ws://third.invalid");
+  assert.equal(findStandby(60, 31_000), "ws://standby.invalid");
+  assert.equal(findStandby(4, 29_000), "ws://standby.invalid");
+});
+
 test("doubles the interval between departures", () => {
   const times = listSwitchTimes(() => ({ minDelay: 200 }), { maxDelay: 4 }, {}, 60_000);
   for (const [index, minInterval] of [2000, 4000, 8000, 16_000].entries()) {
