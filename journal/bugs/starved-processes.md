@@ -56,3 +56,7 @@ goes through the starved process.
 transfer in its probes. The same backoff applies. The starved replica still has to acknowledge each commit, but does far less work.
 
 **Test.** `StarvationTest.LeaderWithOneRunningFollowerIsReplacedOnce`.
+
+That test failed for 1 of 30 seeds at 1% of a CPU, and the others took 7.6 to 8 s. The starved replica stayed the leader until it read the
+vote request, which it could miss for one more long call. It now resigns with its campaign order, so it also can't resume proposals when the
+transfer expires between two polls. All of 40 seeds pass, and the first three take 5.1 to 5.3 s. If that campaign fails, an ordinary election follows.

@@ -312,6 +312,7 @@ bool Leader::start_transfer(Successor successor, std::string_view address) {
         replicator->get_match_index() > best_index) {
       best_index = replicator->get_match_index();
       transfer_ = {member.address, context_.now + replicator->get_election_timeout()};
+      transfer_->ends_leadership = successor == Successor::most_advanced_then_resign;
       if (successor == Successor::next_member) break;
     }
   }

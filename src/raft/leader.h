@@ -25,6 +25,9 @@ class Leader {
 
   [[nodiscard]] bool can_propose() const;
   [[nodiscard]] bool has_lost_quorum() const;
+  [[nodiscard]] bool should_resign() const {
+    return transfer_ && transfer_->ends_leadership && transfer_->order_time != Duration{};
+  }
   [[nodiscard]] bool needs_snapshot() const;
   // Returns the index after which a follower still needs the entries in memory.
   [[nodiscard]] LogIndex get_pinned_index() const;
@@ -34,6 +37,7 @@ class Leader {
     std::string address;
     Duration expiry_time{};
     Duration order_time{};
+    bool ends_leadership = false;
   };
 
   [[nodiscard]] bool has_present_quorum(

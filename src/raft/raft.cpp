@@ -177,6 +177,11 @@ struct Node::Roles {
     if (context.renew_superseded_incarnation()) follower.reset();
     if (!leader) poll_election();
     if (leader) leader->poll();
+    if (leader && leader->should_resign()) {
+      leader.reset();
+      election.handle_resignation();
+      poll_election();
+    }
     if (is_joining() && context.now >= join_time) send_join_requests();
   }
 

@@ -170,6 +170,9 @@ struct Status {
 enum class Successor : std::uint8_t {
   most_advanced,
   next_member,  // In cyclic membership order, so that repeated transfers reach every voter.
+  // Like most_advanced, but the leader resigns with its order. One that polls too rarely could
+  // otherwise resume its proposals before it reads the vote request.
+  most_advanced_then_resign,
 };
 
 enum class ChangeResult : std::uint8_t {

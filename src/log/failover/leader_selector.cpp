@@ -43,7 +43,7 @@ void LeaderSelector::handle_probe(const std::string& address, const proto::LinkP
   if (Term{probe.transfer().term()} > transfer_term_) adopt_transfer(probe.transfer(), now);
   if (probe.starved_term() != 0 && Term{probe.starved_term()} == node_.get_status().term &&
       probe.is_candidate() && !lacks_peers(voter->second, now)) {
-    std::ignore = node_.transfer_leadership(raft::Successor::most_advanced, address);
+    std::ignore = node_.transfer_leadership(raft::Successor::most_advanced_then_resign, address);
   }
 }
 
