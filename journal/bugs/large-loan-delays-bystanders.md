@@ -28,3 +28,9 @@ their takeover, recovery and restore. That was not attempted.
 until a reload. The limit stays: without it, that read stalls a whole district. The node now makes the root's kept calls due 5 s after such a
 failure, or at a handoff (`fixed/districts/rider_of_large_vehicle_is_unreadable.js`). Waiting in the handler was rejected, since it blocks the root's other handlers.
 The root's other kept calls run again too, and it stays live. The retry time is not saved, so after a node failure the call waits for a reload.
+
+**Failed attempt: fewer copies.** Replicas skipped the unpacking of a loan that a transaction had only read, and three copies of its items. With servers
+that run a fifteenth of the time, on four CPUs that other tests shared, the longest waits in four pairs of runs were 6.6, 6.5, 8.5 and 9.1 s before, and 4.1, 6.6,
+4.6 and 6.3 s after. That still misses 5 s, and changes how stored records are applied, so it was not kept. Every hop still parses, copies and serializes
+the message in one call. A third of the profile before it was TLS handshakes, probably of the leaders' probes of each other. With a cheaper key exchange,
+one run on a busier machine still waited 17 s.

@@ -20,3 +20,7 @@
   order and delay of two faults, and 10 of its 42 cases failed. If the leader failed 0.4 to 1.6 ms after the node, the new leader resent the grant
   without `advanced_roots`; every replica now runs `StepTracker`. A successor that was more than four slots late never stepped the slot that the NPC
   had to skip; such a root now omits its next step.
+- **A gain of 6 steps** was seen once, at a load of 4 per CPU. The first guess was the new receipts of grants, but this world's grants are too
+  small for one. In the script's empty world, the joining nodes had cut partitions of 4 m around the player, so each measurement pulled the two NPCs
+  across a border one by one, and a group in transit for over four slots loses those steps. That cause was inferred, not reproduced. Distant containers now keep
+  the NPCs in the player's partition (40 of 40 takeovers), which is the one that fails.
