@@ -15,7 +15,7 @@ class InputForwarder {
                  const CharacterLookup& lookup, const TokenClaims& claims);
 
   [[nodiscard]] InputQueue& get_queue() { return queue_; }
-  // The first keep-alive then tells the owner why moves were missing.
+  // The next keep-alive then tells the owner why moves were missing.
   void mark_resumed() { is_resumed_ = true; }
   [[nodiscard]] Instant get_resend_check_time() const { return resend_check_time_; }
 

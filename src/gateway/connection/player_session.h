@@ -84,6 +84,8 @@ class PlayerSession {
   void report_load(LoadReport& report) const;
   // What was sent to the log may be lost; the next advance_session repeats it.
   void expire_requests() { inputs_.expire_requests(); }
+  // Call it after a change of its leader.
+  void mark_resumed() { inputs_.mark_resumed(); }
 
   [[nodiscard]] bool needs_round(const Round& round) const { return frames_.needs_round(round); }
   [[nodiscard]] bool are_tile_updates_due(const Round& round) const {

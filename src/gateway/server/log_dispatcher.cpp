@@ -17,6 +17,9 @@ void LogDispatcher::handle_message(ShardFeed& feed, ConnectionId connection,
       handle_forced_recovery(feed.shard, *index);
     feed.subscription.resubscribe();
     expire_requests(feed.shard);
+    connections_.visit_sessions(ConnectionState::established, [&](PlayerSession& session) {
+      if (session.get_shard() == feed.shard) session.mark_resumed();
+    });
     if (feed.shard == directory_shard) connections_.expire_account_requests();
   }
   if (!message) return;
