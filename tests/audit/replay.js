@@ -202,7 +202,8 @@ export class Replay extends ObjectTable {
   #registerCharacter(claim) {
     const { new_character, spawn_points } = this.definition;
     const id = this.allocateId();
-    const pose = claim.pose ?? spawn_points[Number(id) % spawn_points.length];
+    const claimedPose = claim.key.startsWith("account:console:") ? claim.pose : undefined;
+    const pose = claimedPose ?? spawn_points[Number(id) % spawn_points.length];
     const data = { ...new_character, unique_key: claim.key };
     for (const section of ["public_state", "controller_state"]) {
       const parts = [data[section], claim[section]].map((text = "") => Buffer.from(text, "base64"));

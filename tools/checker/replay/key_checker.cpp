@@ -28,7 +28,7 @@ void KeyChecker::claim_key(const proto::ClaimKey& claim) {
   character.mutable_data()->set_unique_key(claim.key());
   *character.mutable_data()->mutable_public_state() += claim.public_state();
   *character.mutable_data()->mutable_controller_state() += claim.controller_state();
-  if (claim.has_pose()) {
+  if (claim.has_pose() && claim.key().starts_with("account:console:")) {
     *character.mutable_pose() = claim.pose();
   } else if (!definition.spawn_points().empty()) {
     *character.mutable_pose() = definition.spawn_points(

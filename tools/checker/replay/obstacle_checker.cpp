@@ -32,12 +32,22 @@ Obstruction ObstacleChecker::find_obstruction(ObjectId actor, ObjectId target,
     if (pulls_body && sight == Obstruction::none) {
       const Vector3 start = find_snapshot(actor).position;
       const Vector3 end = find_snapshot(target).position;
-      bool is_narrow = level->touches_core(start, end);
-      for (const Vector3 offset : FixedLevel::list_core_corners()) {
-        is_narrow = is_narrow || find_box_obstruction({instance, start + offset, end + offset}) !=
-                                     Obstruction::none;
-      }
-      if (is_narrow) sight = Obstruction::uncertain;
+      const auto is_narrow = [&](Vector3 first, Vector3 second) {
+        return level->touches_core(first, second) ||
+               std::ranges::any_of(FixedLevel::list_core_corners(), [&](Vector3 offset) {
+                 return find_box_obstruction({instance, first + offset, second + offset}) !=
+                        Obstruction::none;
+               });
+      };
+      // A body on the ground also jumps a low obstacle.
+      const Vector3 lift{0, 0, to_quanta(0.85)};
+      const auto can_jump = [&](Vector3 feet) {
+        return level->touches_box(level::Bounds{feet, feet}.add_margin(to_quanta(0.01))) &&
+               !is_narrow(feet, feet + lift);
+      };
+      if (is_narrow(start, end) &&
+          (!can_jump(start) || !can_jump(end) || is_narrow(start + lift, end + lift)))
+        sight = Obstruction::uncertain;
     }
   }
   return std::max(sight, find_box_obstruction(line));
