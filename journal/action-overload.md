@@ -20,7 +20,8 @@ Only the last one was built.
 | **Compare each actor's recent arrivals with its recent runs** | Chosen. A burst has no recent arrivals. An actor that sends more than its turns serve is above its max-min fair share by definition. |
 
 A wait of 1.25 s sets the lowest clock rate through `StepWindow`. A refusal needs a step at that rate, a wait of 2.5 s, and an actor
-above its share.
+above its share. The counts of one actor proved too coarse for low rates, so [the growth of the whole backlog decides
+those](bugs/short-overload-refuses-actions.md#regressions-many-players-with-low-rates).
 
 Turns of one action each would have put a player with cheap actions above its "share" beside players with slow ones. A turn therefore
 continues while it is shorter than a mean action.

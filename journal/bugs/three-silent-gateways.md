@@ -10,3 +10,6 @@
 - **Tests.** `GatewayControlTest.FailureOfAdjacentGatewaysDelaysNoMoveByFiveSeconds` for C++, and
   `fixed/sessions/three_silent_gateways_delay_input.js` for TypeScript.
 - **Cost.** An outage of a client's own link, or a stall of all gateways, of over 2 s causes up to four dials of each client.
+- **A later failure.** The script waited 9.1 s once, at a load of 4 per CPU. Probably the third gateway had gaps of 300 ms, reported no stable
+  log, and so [failed its trial](distant-standby-prevents-switch.md#a-third-gateway-far-from-the-leader); that run was not traced. With that fix,
+  and with eight faults per run again instead of two, eight concurrent runs on four CPUs waited at most 2.9 s.
