@@ -21,5 +21,6 @@ An independent model tester found both.
   (a first attempt took that of `init` for it).
   So a name that is really new then gets earlier entries too. Test: `lost_console_disk_skips_webhook_entries.js`.
 - **After `restore --from-replicas` a webhook lost its backlog without a flag,** because its cursor started after the gap. The
-  repair now registers the names of `webhook_starts.json` before it. Test: `repair_hides_gap_from_webhook.js`. By the code, a restore
-  of a backup that has no history still has that fault, since nothing in it names the webhooks.
+  repair now registers the names of `webhook_starts.json` before it. Test: `repair_hides_gap_from_webhook.js`. A backup that has no
+  history names no webhook, so the first ones that are configured after its restore get `has_gap`, even if they are new. Test:
+  `restore_without_history_hides_gap.js`.

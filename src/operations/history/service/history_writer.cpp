@@ -206,9 +206,18 @@ bool HistoryWriter::has_webhook(const std::string& name) {
   return database_.prepare("SELECT 1 FROM webhooks WHERE name = ?").bind(name).step();
 }
 
-std::uint64_t HistoryWriter::register_webhook(const std::string& name) {
+std::optional<std::uint64_t> HistoryWriter::find_lost_webhook_cursor() {
+  Statement row = database_.prepare(
+      "SELECT sequence - 1 FROM sequence_jumps WHERE is_gap AND previous_sequence = sequence AND "
+      "NOT EXISTS (SELECT 1 FROM webhooks) ORDER BY sequence DESC LIMIT 1");
+  return row.step() ? std::optional(row.get_integer<std::uint64_t>(0)) : std::nullopt;
+}
+
+std::uint64_t HistoryWriter::register_webhook(const std::string& name,
+                                              std::optional<std::uint64_t> first_cursor) {
   begin_transaction();
-  database_.prepare("INSERT OR IGNORE INTO webhooks VALUES (?, ?)").run(name, last_sequence_);
+  database_.prepare("INSERT OR IGNORE INTO webhooks VALUES (?, ?)")
+      .run(name, first_cursor.value_or(last_sequence_));
   Statement row = database_.prepare("SELECT sequence FROM webhooks WHERE name = ?");
   return row.bind(name).step() ? row.get_integer<std::uint64_t>(0) : 0;
 }

@@ -58,7 +58,11 @@ class HistoryWriter {
   [[nodiscard]] std::uint64_t get_last_sequence() const { return last_sequence_; }
   [[nodiscard]] bool has_webhook(const std::string& name);
   // Returns the webhook's cursor; that of a new one starts after the latest entry.
-  [[nodiscard]] std::uint64_t register_webhook(const std::string& name);
+  [[nodiscard]] std::uint64_t register_webhook(const std::string& name,
+                                               std::optional<std::uint64_t> first_cursor = {});
+  // Returns the cursor before the latest skip_lost_sequences, unless any webhook is registered.
+  // Such a restore may have lost the names too.
+  [[nodiscard]] std::optional<std::uint64_t> find_lost_webhook_cursor();
   void set_webhook_cursor(const std::string& name, std::uint64_t sequence);
 
   // HistoryEraser describes these. Call purge_file right after a commit.

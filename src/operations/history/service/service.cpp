@@ -106,12 +106,14 @@ class HistoryService::Implementation final : public FollowerProcess {
                   StreamStart::first_entry) {
     std::filesystem::remove_all(get_provisional_directory(options_.directory));
     indexer_.enable_sequence_jumps();
+    const auto first_cursor = indexer_.get_writer().find_lost_webhook_cursor();
     for (const WebhookOptions& webhook : options_.configuration.webhooks) {
       // A release without starts may have sent any entry to a webhook that has a cursor.
       webhook_starts_.add_webhook(webhook.name, indexer_.get_writer().has_webhook(webhook.name)
                                                     ? 0
                                                     : to_time_us(host_.get_wall_time()));
-      const std::uint64_t sequence = indexer_.get_writer().register_webhook(webhook.name);
+      const std::uint64_t sequence =
+          indexer_.get_writer().register_webhook(webhook.name, first_cursor);
       saved_sequences_[webhook.name] = sequence;
       webhooks_.emplace_back(webhook, reader_, sequence, webhook_starts_.get_start(webhook.name));
     }
