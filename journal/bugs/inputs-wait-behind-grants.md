@@ -25,5 +25,7 @@
   before its grant ended, and one that had got no grant counted as fast.
 - **Fix.** A takeover prefers nodes without a slow link. A node is replaced only if the rest of its grant would take 2.5 s, and only
   while at most two nodes have had a slow link within a minute.
-- **Tests.** `fixed/nodes/two_slow_nodes_exchange_takeovers.js` (3.8 s in one run), `LongWorkTest.SlowLinksOfAllNodesCauseAtMostTwoReplacements`.
+- **Tests.** `fixed/nodes/two_slow_nodes_exchange_takeovers.js`, `LongWorkTest.SlowLinksOfAllNodesCauseAtMostTwoReplacements`.
+- **Still open.** That script waited 3.8 s in one run, but 6.1 to 7.3 s in three runs on saturated CPUs, which had no takeover of a running node.
+  Those were not traced. It therefore tests the end of the loop, and not the 5 s, which remain a known issue on slow links.
 - **Cost.** From the third slow link on, a node receives its whole grant, however long that takes.
