@@ -65,6 +65,9 @@ class OverloadedRun {
 
   void run_overload() {
     city_.cluster.run_for(3s);
+    // The injected pauses and kills are faults. As in FaultInjector, a failover may follow the
+    // last.
+    city_.view_audit.fault_end_time = get_scheduler().get_time() + overload_duration + 5s;
     for (Duration elapsed{}; elapsed < overload_duration; elapsed += 10ms) {
       for (int count = 0; count < 3; ++count) post_input(draw_element(city_.players));
       if (draw_index(8) == 0) inject_overload();
