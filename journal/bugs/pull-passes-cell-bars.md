@@ -10,3 +10,5 @@
 - **Regressions,** by a model tester of the fix. A ledge, a doorway at an angle and a bench on a slope refused honest pulls, and a jump at the
   right moment added its height to the allowed one. The test now walks toward the carrier in steps, and lifts only an end that is on the ground
   (`ledge_prevents_mount`, `doorway_prevents_grapple`, `jump_pulls_prisoner_over_fence`).
+- **Another,** which the audit showed once as a refused `grapple`. The probable cause is a carrier that stands in a door or a building, which a line of
+  sight ignores. A pull now does too (`PlayerMountsAVehicleOnWhichADoorHasClosed`).

@@ -22,3 +22,5 @@ A client that reconnects gets a second without `on_movement_violation`. Its repo
 A gateway that hangs and continues reports that in the same way, since a model tester of the fix showed that case
 (`fixed/game_rules/gateway_pause_blames_walking_player`).
 So does one that has found a new leader (`fixed/game_rules/leader_pause_blames_walking_player`).
+At first each stall sent a further keep-alive for every session, which kept a client on a slow gateway in `GatewayControlTest`. Now only
+sessions that report poses get one.

@@ -12,11 +12,18 @@ using enum BodyCommand::Type;
 // Returns the faces of the buildings and closed doors within `reach`. A box that contains the body
 // is omitted, so that it traps nobody.
 std::vector<level::Triangle> collect_box_triangles(const ObstacleMap& obstacles, const Pose& pose,
-                                                   std::int32_t reach) {
+                                                   std::int32_t reach,
+                                                   std::optional<Vector3> carrier = {}) {
   const Vector3 corner = pose.position - Vector3{reach, reach, 0};
   const Vector3 diagonal{2 * reach, 2 * reach, 0};
   std::vector<level::Triangle> triangles;
   const auto add_box = [&](ObjectId /*id*/, const Box& box) {
+    // Like a line of sight, a pull ignores a box in which its carrier stands.
+    const auto radius = static_cast<std::int32_t>(physics::core_capsule.radius) + 1;
+    const Vector3 margin{radius, radius, 0};
+    if (carrier && Box{box.min - margin, box.max + margin}.contains(
+                       *carrier - corner + Vector3{0, 0, physics::body_capsule.lower_height}))
+      return;
     if (std::min(box.max.x, box.max.y) >= 0 && std::max(box.min.x, box.min.y) <= 2 * reach &&
         !box.contains({reach, reach, physics::body_capsule.lower_height})) {
       level::append_box_triangles({corner + box.min, corner + box.max}, triangles);
@@ -131,13 +138,13 @@ class BodyStepper {
 
 bool test_passage(const ObstacleMap& obstacles, const Pose& start, Vector3 end,
                   bool (*can_pass)(const physics::LocalGeometry&, Vector3, Vector3),
-                  std::size_t max_test_count) {
+                  std::size_t max_test_count, std::optional<Vector3> carrier = {}) {
   const Terrain& terrain = obstacles.get_terrain();
   const level::LoadedLevel* level = terrain.find_level(start.instance);
   if (level == nullptr || level->collision == nullptr) return false;
   const std::vector<level::Triangle> triangles = collect_box_triangles(
       obstacles, start,
-      static_cast<std::int32_t>(get_distance(start.position, end)) + 2 * quanta_per_meter);
+      static_cast<std::int32_t>(get_distance(start.position, end)) + 2 * quanta_per_meter, carrier);
   const physics::LocalGeometry geometry(*level->collision, terrain.get_floor_height(start.instance),
                                         triangles, max_test_count);
   return can_pass(geometry, start.position, end) && !geometry.has_exceeded_test_count();
@@ -174,8 +181,8 @@ bool can_body_pass(const ObstacleMap& obstacles, const Pose& start, Vector3 end)
 
 bool can_pull_body(const ObstacleMap& obstacles, const Pose& start, Vector3 end) {
   constexpr std::size_t max_test_count = 100'000;
-  return test_passage(obstacles, start, end, physics::can_reach_position, max_test_count) ||
-         test_passage(obstacles, start, end, physics::can_jump_across, max_test_count);
+  return test_passage(obstacles, start, end, physics::can_reach_position, max_test_count, end) ||
+         test_passage(obstacles, start, end, physics::can_jump_across, max_test_count, end);
 }
 
 }  // namespace nimbara::game

@@ -21,6 +21,7 @@ InputWriter InputForwarder::make_input_writer(std::uint64_t login_epoch) {
 void InputForwarder::forward_inputs(const Object& character, std::uint64_t login_epoch,
                                     Instant now) {
   constexpr Duration max_check_delay = 150ms;
+  constexpr Duration max_report_delay = 1s;
   if (!is_client_live(now)) return;
   const InputWriter writer = make_input_writer(login_epoch);
   const GatewayTiming& timing = context_.feeds.links.get_timing();
@@ -28,13 +29,15 @@ void InputForwarder::forward_inputs(const Object& character, std::uint64_t login
   queue_.forward_inputs(character, now, writer);
   resend_check_time_ = now + timing.resend_check_interval;
   // The moves that a stall of this gateway has delayed count like those of a resumption.
-  if (now > std::exchange(stall_time_, resend_check_time_ + max_check_delay)) {
-    is_resumed_ = true;
-    keep_alive_time_ = now;
-  }
-  if (now >= keep_alive_time_) {
+  if (now > std::exchange(stall_time_, resend_check_time_ + max_check_delay) ||
+      std::exchange(is_resumed_, false))
+    excuse_end_time_ = now + max_report_delay;
+  // Only a pose report can be a violation.
+  const bool needs_excuse = now < excuse_end_time_ && queue_.has_report();
+  if (needs_excuse) excuse_end_time_ = Instant::min();
+  if (now >= keep_alive_time_ || needs_excuse) {
     keep_alive_time_ = now + GatewayTiming::keep_alive_interval;
-    writer.add_input().mutable_keep_alive()->set_is_resumption(std::exchange(is_resumed_, false));
+    writer.add_input().mutable_keep_alive()->set_is_resumption(needs_excuse);
   }
 }
 

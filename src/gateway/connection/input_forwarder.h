@@ -15,7 +15,7 @@ class InputForwarder {
                  const CharacterLookup& lookup, const TokenClaims& claims);
 
   [[nodiscard]] InputQueue& get_queue() { return queue_; }
-  // The next keep-alive then tells the owner why moves were missing.
+  // A keep-alive then tells the owner why moves were missing.
   void mark_resumed() { is_resumed_ = true; }
   [[nodiscard]] Instant get_resend_check_time() const { return resend_check_time_; }
 
@@ -35,7 +35,8 @@ class InputForwarder {
   InputQueue queue_;
   Instant request_time_ = Instant::min();
   Instant keep_alive_time_ = Instant::min();
-  Instant stall_time_ = Instant::max();  // A later call of forward_inputs is overdue.
+  Instant stall_time_ = Instant::max();       // A later call of forward_inputs is overdue.
+  Instant excuse_end_time_ = Instant::min();  // A report before it follows an interruption.
   bool is_resumed_ = false;
   Instant resend_check_time_ = Instant::min();
 };

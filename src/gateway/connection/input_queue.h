@@ -37,6 +37,7 @@ class InputQueue {
   [[nodiscard]] std::optional<std::string> add_action(const proto::ToGateway::Action& action);
   // The client refuses further actions itself.
   [[nodiscard]] std::uint64_t get_max_pending_action_count() const;
+  [[nodiscard]] bool has_report() const { return move_.has_position(); }
   [[nodiscard]] bool has_actions() const { return !actions_.empty(); }
   // Returns the highest action sequence that the feed or the client has reported as applied.
   [[nodiscard]] std::uint64_t get_applied_sequence() const {

@@ -463,6 +463,14 @@ TEST_F(LevelMovementTest, NobodyMountsATrailerWhoseVehicleIsBehindAClosedDoor) {
   EXPECT_EQ(run_action(alice_, make_action(trailer, "mount {}")), proto::RESULT_OBSTRUCTED);
 }
 
+TEST_F(LevelMovementTest, PlayerMountsAVehicleOnWhichADoorHasClosed) {
+  const ObjectId car = add_car();
+  add_object(game::make_door({}, make_pose(485, 100)));
+  start_on_level();
+  teleport_alice(481, 0);
+  EXPECT_EQ(run_action(alice_, make_action(car, "mount {}")), proto::RESULT_OK);
+}
+
 TEST_F(LevelMovementTest, PlayerWhoLeavesAFixedObjectPassesNoDoor) {
   const ObjectId bar = add_object(game::make_container({}, make_pose(481, 100)));
   const ObjectId door = add_object(game::make_door({}, make_pose(483, 100)));
