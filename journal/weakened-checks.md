@@ -6,15 +6,15 @@ reading the code: no replacement test was run without its fix.
 
 ## V1 to V14
 
-Twelve are strict again. V9 and V13 are not, for the reasons below the table. The model that restored V3, V4, V6, V12 and V14, and the
-rows marked "Restored", also wrote their verdicts.
+Ten are strict again, and V3 and V4 in part. V9 and V13 are not, for the reasons below the table. The model that restored V3, V4, V6, V12
+and V14, and the rows marked "Restored", also wrote their verdicts, which [another has checked](#changes-since-4ac60779).
 
 | Id | Check | State | What it can still hide |
 |---|---|---|---|
 | V1 | Chat before a removal from a channel | Strict again | Nothing. The four scripts require the right chat and no gap flag. |
 | V2 | Gaps near `leave_channel` in the audit | Strict again | Nothing. Neither a removal nor a join excuses a gap. |
-| V3 | Order of a stream's events | Strict again | Nothing without a fault: `check_run`, the audit and the fault-free runs of `EventAudienceTest` reject any overtaking. During a fault, an event for everybody or for one character overtakes after 2 s, because announcements must reach a player whose district is down. `check_safety` knows no faults, and accepts that in any run. |
-| V4 | The client audit | Strict again | Nothing. `--safety-only` is deleted, and a `rate_limited` before a wait of 2.5 s fails. |
+| V3 | Order of a stream's events | Partly restored | Nothing without a fault: `check_run`, the audit and the fault-free runs of `EventAudienceTest` reject any overtaking. During a fault, an event for everybody or for one character overtakes after 2 s, because announcements must reach a player whose district is down; `promises.md` stays narrowed to that. `check_safety` knows no faults, and accepts that in any run. |
+| V4 | The client audit | Partly restored | A `rate_limited` after a wait of 2.5 s, whatever the clock's rate and its player's share; `repeatAction` retries it without limit. An earlier one fails, and `--safety-only` is deleted. |
 | V5 | Faults that hit a backlog | Strict again | Nothing. The change is reverted. |
 | V6 | `full_restart.toml` | Strict again | Nothing. The scenario is back unchanged, and the reclaim of a replica majority has a fault window. It is not part of CI, and [its one run failed](restarts-and-sites.md#a-restart). |
 | V7 | The flood in `runaway_script_test.js` | Strict again | Nothing. The unprivileged flood accepts no refusal. |
@@ -50,8 +50,8 @@ tried with full bots. A tenth of the bots still check every row, and the festiva
 | `event_checks.js`, `event_check.cpp` | A saved barrier orders a membership against another shard's event. | Justified by the fix. They trust the barrier between a removal's sending and its save. |
 | The client audit | See V4 and V5. It has the label `timing`, and one more corruption. | Stricter |
 | `restore_checks.js` | A restore must remove `membership_version`, and keep every other byte. | Justified by the fix |
-| `run.js` (9d64a184) | An expected failure gets three attempts. `k46_three_silent_gateways_delay_input.js` repeats its fault up to eight times instead of two. | Justified. Controls and fixed scripts run once, so no regression passes. It hides that an open bug has become rare. |
-| `k41_loan_within_limit_delays_bystanders.js`, `k76_short_overload_refuses_actions.js` | They run with the tests that need an idle machine. | As strict |
+| `run.js` (9d64a184) | An expected failure gets three attempts. `three_silent_gateways_delay_input.js` repeats its fault up to eight times instead of two. | Justified. Controls and fixed scripts run once, so no regression passes. It hides that an open bug has become rare. |
+| `k41_loan_within_limit_delays_bystanders.js`, `short_overload_refuses_actions.js` | They run with the tests that need an idle machine. | As strict |
 | Scripts that moved to `fixed/` | Two comments changed, one of which adds a variant. Besides the first row's script, the others are identical. | As strict |
 | `rotation_keeps_leaked_secret.js`, `level_combat_test.cpp`, `user_model.cpp`, `user_race_test.cpp`, `random_run.cpp`, `handler_consistency_test.cpp` | More expectations, operations or workloads | Stricter |
 | `health_test.cpp`, `roleplay_rules.cpp`, `packed_level_test.cpp`, `level_movement_test.cpp` | An attack on an offline target is refused, a missing image is an error, and a player below a raised floor rises at once. | Justified by the fixes |
@@ -83,3 +83,54 @@ Another model that wrote none of them read these.
 | 0a86c3dc | The long-distance runs drain for at least 2.6 s instead of 1.0 s | Reverted, and [replaced by a latency assertion](bugs/late-private-state.md). |
 | a9019987 | Two suppressions for ThreadSanitizer | **Weaker.** They hide any race through `ASN1_STRING_cmp`, and a wrong unlock of a `std::timed_mutex`. |
 | 8404c0ba | The level fuzzer's seed has all of its images | As strict |
+
+## Changes since 4ac60779
+
+A model that wrote none of them read every change to an existing test, harness or oracle from 4ac60779 to fb288bd8, and compared the
+testers' scripts with their copies. It ran no test.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `two_slow_nodes_exchange_takeovers.js` | After three runs on saturated CPUs had waited 6.1 to 7.3 s, its limit rose from the tester's 5 s to 15 s. It also limits the takeovers to 10, and no longer needs an idle machine. | **Weaker.** It hides waits of 5 to 15 s after one node's failure, against P8. Those runs [were not traced](bugs/inputs-wait-behind-grants.md), so the known issue on slow links may not be their cause. |
+| `harness/npc_steps.js` | After an NPC had gained 6 steps in one run, 600 containers keep both NPCs in one partition. The product is unchanged. | **Weaker.** Its two scripts no longer cover handoffs among their faults. [The cause](bugs/takeover-adds-npc-step.md) was inferred; if it is right, a handoff of over four slots changes steps, against `promises.md`. |
+| `retired_node_causes_false_failure.js` | Deleted after it had failed once in about 20 runs. `RetiredNodeTakesNoReplacementFromAFailedOne` replaces it. | **Weaker.** That test supplies the takeover records itself. It hides a false "has failed" after a real power loss, which [was not traced](bugs/replaced-nodes-stay-failed.md). `replaced_nodes_stay_failed.js` has the power loss without a retired node. |
+| `k80_takeover_on_slow_links_exceeds_5_s.js` | The expected failure `takeover_waits_behind_earlier_grants.js` replaces it, with 6 MB instead of 2 MB, and a control at 20 MB/s instead of 2 MB/s. | **Weaker.** No test has the reported workload, which [still failed 4 of 8 runs](bugs/inputs-wait-behind-grants.md) on busy CPUs. That both have one cause was read from the code. Only `LongWorkTest` guards the partial fix. |
+| `PrivateStateAudit` | It replaces the longer drain with a limit for each change: 0.5 s, or 1.7 s around a move of the session. | Stricter than the drain of 2.6 s. **Weaker** than the first drain of 1.0 s around a move, since it accepts [the pause of 1.17 s](bugs/late-private-state.md) that failed. |
+| `BusyThreadSharesItsSessionsWithAnIdleOne` | A message costs 6.5 ms instead of the expected failure's 8 ms. | Justified: 8 ms needs just over both CPUs. It is **weaker** than the heaviest load that fits, and hides missed steps above about 82% of both CPUs. |
+| `pulls_body` in the checker | A `mount` or `grapple` may be refused beside an obstacle. | Justified by the fix. At first any contact excused it; a low obstacle between two standing bodies no longer does. |
+| `ClaimKey.pose` in the checker and the audit, `restore_checks.js` | The console's character has the pose of its record, and a restore may move it inside shard 0's district. | Justified by the fix. At first both oracles took the pose of any account; players need their spawn point again. |
+| `three_silent_gateways_delay_input.js` | It repeated its fault twice instead of eight times. | Restored. Two repetitions had missed the bug before. |
+| `stopped_district_blocks_queries.js` | `queries_wait_for_stopped_district.js` expects the wait, and the whole answer after it. | Justified for `list_online_players`. `stopped_district_blocks_search.js` is an expected failure for the two waits that are not necessary. |
+| `restart_beside_stopped_replica_blocks_commits.js` | `restarted_replica_waits_for_stopped_voter.js` expects the wait. | Justified. Its restarted disk is an older copy, so a commit would lose a confirmed payment. |
+| `LogoutWaitsForTheBorrowersShard`, `LoanInAnOutboxWaitsForTheLendersFormerShard` | They are no longer known defects, and also check the state after the outage. | Stricter |
+| `forced_recovery_test.cpp` in the simulator | It runs the whole repair. Any object that a surviving transaction has deleted may be absent. | Justified by the fix. It still reads the product's own `TransferLog`. |
+| `user_model.cpp` | A login's own transaction may change `replaced_login_epoch`. | Justified by the fix. Another character's session still ends only after an approved login. |
+| `has_fault_window` in the checker | The reclaim of a replica majority is a fault. | Justified. Only `full_restart.toml` has one, and it still limits the stall to 5 s. |
+| `overloaded_feed_test.cpp` | Its pauses and kills count as faults for the stricter `view_audit.cpp`, until 5 s after the last. | Justified, and still stricter than at 4ac60779, which accepted every flagged first frame |
+| `SmallChangesOfATimerShareOneAllowanceInAFullShard` | Its transaction has a handler, which the expected failure's lacked. | Justified by the fix. A transaction with neither an action nor a handler still has its own allowance. |
+| `LargeOnlyOffersAreNotDisplacedAndBlockNoSmallOne`, `CountsOnlyItsOwnRows`, `OldCityWithManyLeadersAppliesNoEarlierWorldsLine`, `LosesItsAreasAlthoughTheOtherNodeLacksCapacity` | They require the fixed behaviour. | Stricter, or as strict |
+| The checker's level rules and speed allowance, `view_audit.cpp`, `event_audience_test.cpp`, the client audit, `late_on_create_overwrites_action.js`, `runaway_script_test.js`, `starvation_test.cpp` | See the tables above. | Stricter |
+| `capacity_test.cpp`, `overload_test.cpp`, `stored_commands_test.cpp`, `unpack_packages.sh`, `gateway_clock_raises_false_problem.js`, `takeover_fires_dilated_timers_early.js`, `stored_users_migrate.js`, `allowlist_after_pauses.js` | More expectations, seeds or variants, or a trigger that takes effect | Stricter |
+| Three deleted scripts of the pages and the police search | `play_page_misleads_player.js`, `console_pages_mislead_staff.js` and `police_test.lua` cover them. | Stricter |
+| `play_test.js`, `harness/pages.js`, `flow_control_test.cpp`, `item_rules.cpp` in the checker | They follow the new texts, the confirmation of "Use up", grant receipts and `decline_trade`. | Justified by the fixes |
+| The proxy, the Discord mock, other fixtures, and the other scripts that moved to `fixed/` | Options that are off by default, changed interfaces, or nothing | As strict |
+
+### Copies that differ from a tester's script
+
+| Script | Difference | Verdict |
+|---|---|---|
+| `lagging_replica_is_ready.js`, `restarted_console_pays_deleted_character.js` | They send the same bytes in more actions. | As strict. The originals exceed the 8 KiB of arguments that the manual of 0.5.0 states. |
+| `repair_blocks_unexecuted_order.js` | It pauses the gateway instead of stopping the node. | As strict. The order is still pending, and has never run. |
+| `late_district_skips_user_migration.js`, `up_restarts_child_with_installed_release.js` | The originals need the program of 0.5.0. One restores a fixture and requires the user's row, and the other installs a program that fails. | As strict for the cause. Neither runs an upgrade, and the first lacks the login during a later outage. |
+
+### Promises and limits
+
+| Page | Change | Verdict |
+|---|---|---|
+| `promises.md` | The flight ceiling excepts `can_fly`. | Not narrowed. `game.md` already said so. |
+| `limits.md`, `concepts.md` | `query_index`, `list_online_players`, a lent player and a restarted replica wait for what has stopped. | [Shown to be necessary](waits-for-stopped-districts.md), by reasoning |
+| `limits.md` | `find_nearby` and `send_channel_message` wait in every district. | Not shown: the first has a correct design that was not built, and the second waits only for its count of members. Both are known issues again. |
+| `limits.md` | The console's operations wait for the first district. | **Not shown** for an operation in a running district. It follows from the [console's one character](bugs/spawn-district-blocks-staff-commands.md), and has no known issue. |
+| `limits.md` | Offers may take 34 KiB per recipient. | The bound is raised. About a dozen accounts still block a large offer until the recipient [declines them](bugs/strangers-block-trade-offers.md). |
+| `history.md`, `backup.md` | `events`, webhooks, returns by transfer and backups wait for a stopped district. | [Shown to be necessary](provisional-history.md), by reasoning |
+| `promises.md` | It says that the README lists the known violations. | **Not true** for those in [the last row of the manual's contradictions](bugs/manual-contradictions.md#the-manual-of-050), which have no expected failure either. |
