@@ -113,6 +113,8 @@ testers' scripts with their copies. It ran no test.
 | `capacity_test.cpp`, `overload_test.cpp`, `stored_commands_test.cpp`, `unpack_packages.sh`, `gateway_clock_raises_false_problem.js`, `takeover_fires_dilated_timers_early.js`, `stored_users_migrate.js`, `allowlist_after_pauses.js` | More expectations, seeds or variants, or a trigger that takes effect | Stricter |
 | Three deleted scripts of the pages and the police search | `play_page_misleads_player.js`, `console_pages_mislead_staff.js` and `police_test.lua` cover them. | Stricter |
 | `play_test.js`, `harness/pages.js`, `flow_control_test.cpp`, `item_rules.cpp` in the checker | They follow the new texts, the confirmation of "Use up", grant receipts and `decline_trade`. | Justified by the fixes |
+| `shard_count_cannot_change.js` | After a change from one shard, the console's character must be at the first district's corner. | Justified by the fix, according to another model, whose narrower condition it uses |
+| `PrivateStateAudit` | Seed 11 cut every gateway's power just before the drain, and a client resumed 1.9 s into it. A client without a gateway must now have the state in its first frame, within 5 s. | See below |
 | The proxy, the Discord mock, other fixtures, and the other scripts that moved to `fixed/` | Options that are off by default, changed interfaces, or nothing | As strict |
 
 ### Copies that differ from a tester's script
@@ -130,7 +132,7 @@ testers' scripts with their copies. It ran no test.
 | `promises.md` | The flight ceiling excepts `can_fly`. | Not narrowed. `game.md` already said so. |
 | `limits.md`, `concepts.md` | `query_index`, `list_online_players`, a lent player and a restarted replica wait for what has stopped. | [Shown to be necessary](waits-for-stopped-districts.md), by reasoning |
 | `limits.md` | `find_nearby` and `send_channel_message` wait in every district. | Not shown: the first has a correct design that was not built, and the second waits only for its count of members. Both are known issues again. |
-| `limits.md` | The console's operations wait for the first district. | **Not shown** for an operation in a running district. It follows from the [console's one character](bugs/spawn-district-blocks-staff-commands.md), and has no known issue. |
+| `limits.md` | The console's operations wait for the first district. | **Not shown** for an operation in a running district. It follows from the [console's one character](bugs/spawn-district-blocks-staff-commands.md), and is a known issue without a test. |
 | `limits.md` | Offers may take 34 KiB per recipient. | The bound is raised. About a dozen accounts still block a large offer until the recipient [declines them](bugs/strangers-block-trade-offers.md). |
 | `history.md`, `backup.md` | `events`, webhooks, returns by transfer and backups wait for a stopped district. | [Shown to be necessary](provisional-history.md), by reasoning |
-| `promises.md` | It says that the README lists the known violations. | **Not true** for those in [the last row of the manual's contradictions](bugs/manual-contradictions.md#the-manual-of-050), which have no expected failure either. |
+| `promises.md` | It says that the README lists the known violations. | It now lists those in [the last row of the manual's contradictions](bugs/manual-contradictions.md#the-manual-of-050), which have no expected failure. |

@@ -17,6 +17,7 @@ constexpr int steady_round_trip_count = 2;
 // A thread that takes a session over also dials a follower and the leader, subscribes to the
 // character, and confirms its feeds.
 constexpr int new_session_round_trip_count = 8;
+constexpr Duration max_failover_duration = 5s;
 
 bool is_logged_in(const bench::ClientHistory& client, Instant start_time, Instant end_time) {
   bool is_open = false;
@@ -27,6 +28,23 @@ bool is_logged_in(const bench::ClientHistory& client, Instant start_time, Instan
       is_open = false;
   }
   return is_open;
+}
+
+// Returns when the session resumed, if its active connection was lost at `time`.
+std::optional<Instant> find_resumption_time(const bench::ClientHistory& client, Instant time) {
+  std::uint32_t gateway_index = 0;
+  bool is_lost = false;
+  for (const bench::ConnectionEvent& event : client.connection_events) {
+    if (event.type == ConnectionEventType::connection_lost) {
+      is_lost = is_lost || (event.gateway_index == gateway_index && event.time <= time);
+    } else if (event.type == ConnectionEventType::logged_in ||
+               event.type == ConnectionEventType::gateway_switched) {
+      if (event.time > time) return is_lost ? std::optional(event.time) : std::nullopt;
+      gateway_index = event.gateway_index;
+      is_lost = false;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -63,6 +81,10 @@ std::string PrivateStateAudit::check_client(const bench::ClientHistory& client) 
     for (auto [arrival, end] = arrival_times_.equal_range(client.character);
          arrival != end && arrival->second <= save_time + get_max_latency(false); ++arrival)
       save_time = std::max(save_time, arrival->second);
+    // The faults may have left the client without a gateway. Its first frame then has the change.
+    const Instant resumption_time =
+        std::min(find_resumption_time(client, save_time).value_or(save_time),
+                 start_time_ + max_failover_duration);
     const Instant latest_time = save_time + get_max_latency(/*has_new_session=*/true);
     if (!is_logged_in(client, save_time, latest_time)) continue;
     const Duration max_latency = get_max_latency(
@@ -71,7 +93,8 @@ std::string PrivateStateAudit::check_client(const bench::ClientHistory& client) 
                  event.time <= latest_time;
         }));
     const auto next_update = std::ranges::upper_bound(
-        client.private_updates, save_time + max_latency, {}, &bench::PrivateUpdate::time);
+        client.private_updates, std::max(save_time + max_latency, resumption_time), {},
+        &bench::PrivateUpdate::time);
     const auto is_received = [&](const Version& candidate) {
       const bench::PrivateUpdate& update = *std::prev(next_update);
       return update.balance == candidate.balance &&

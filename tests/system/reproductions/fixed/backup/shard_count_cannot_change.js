@@ -118,7 +118,7 @@ async function changeShardCount(step, shardCount) {
   const expectedObjects = listObjects(formerStates);
   // With several shards, the console's hidden character is at the first district's lowest corner.
   for (const object of Object.values(expectedObjects)) {
-    if (shardCount > 1 && object.data.unique_key?.startsWith("account:console:")) object.pose = { position: {} };
+    if (formerCount === 1 && object.data.unique_key?.startsWith("account:console:")) object.pose = { position: {} };
   }
   expectEqual("the table of objects", listObjects(states), expectedObjects);
   const countPlayers = (state) => (state.objects ?? []).filter(({ data }) => data.unique_key?.startsWith("account:player")).length;
