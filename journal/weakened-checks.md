@@ -114,7 +114,7 @@ testers' scripts with their copies. It ran no test.
 | Three deleted scripts of the pages and the police search | `play_page_misleads_player.js`, `console_pages_mislead_staff.js` and `police_test.lua` cover them. | Stricter |
 | `play_test.js`, `harness/pages.js`, `flow_control_test.cpp`, `item_rules.cpp` in the checker | They follow the new texts, the confirmation of "Use up", grant receipts and `decline_trade`. | Justified by the fixes |
 | `shard_count_cannot_change.js` | After a change from one shard, the console's character must be at the first district's corner. | Justified by the fix, according to another model, whose narrower condition it uses |
-| `PrivateStateAudit` | Seed 11 cut every gateway's power just before the drain, and a client resumed 1.9 s into it. A client without a gateway must now have the state in its first frame, within 5 s. | See below |
+| `PrivateStateAudit` | Seed 11 cut every gateway's power just before the drain, and a client resumed 1.9 s into it. A client without a gateway must now have the state in its first frame, within 5 s of the last fault. | The former check was wrong, according to another model, whose limit it uses. It does not ask why the connection was lost. |
 | The proxy, the Discord mock, other fixtures, and the other scripts that moved to `fixed/` | Options that are off by default, changed interfaces, or nothing | As strict |
 
 ### Copies that differ from a tester's script

@@ -17,7 +17,8 @@ constexpr int steady_round_trip_count = 2;
 // A thread that takes a session over also dials a follower and the leader, subscribes to the
 // character, and confirms its feeds.
 constexpr int new_session_round_trip_count = 8;
-constexpr Duration max_failover_duration = 5s;
+// A failover may take 5 s, and the drain starts 1 s after the faults have ended.
+constexpr Duration max_failover_duration = 4s;
 
 bool is_logged_in(const bench::ClientHistory& client, Instant start_time, Instant end_time) {
   bool is_open = false;
