@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(nimbara VERSION 0.5.0 LANGUAGES CXX)
+project(nimbara VERSION 0.6.0 LANGUAGES CXX)
 
 include(cmake/settings.cmake)
 include(cmake/dependencies.cmake)
