@@ -9,7 +9,7 @@
 - **Rejected.** Giving it back to the player, who may have kept its price.
 - **Tests.** `RepairRecoversAnItemThatLostRecordsTookFromALoan`, `RepairRecoversAnItemThatAVisitorHasLeftInLostRecords`
   and `RepairRevivesNoItemThatHasLeftTheShardAgain` of `ForcedRecoveryTest`.
-- **Cost.** An item that lost records had deleted or merged is recovered too, so staff must decide who gets it.
+- **Cost.** An item that lost records had deleted is recovered too, so staff must decide who gets it.
 
 ## Two wrong counts
 
@@ -18,6 +18,4 @@ again; it now cancels out. An item that lost records had created left before it 
 it stayed; an id of the shard itself now counts as one entry. The tests are `repair_loses_item_of_borrowed_recipient.js`
 and `repair_loses_item_that_came_back.js`.
 
-The same tester showed the cost above: a stack that lost records had merged is recovered beside the merged units. The surviving
-logs are the same if the recipient has given it away and got other units, so the repair can't tell. It keeps the stack, because
-staff can discard a duplicate. `open/backup/repair_recovers_merged_stack.js` is expected to fail.
+The same tester showed the cost above, with [a merged stack](repair-recovers-merged-stack.md).

@@ -9,10 +9,7 @@
 - **Test.** `RepairCompletesLostImportsAndDebitsLostSendings` and `RepairDeliversNoMessageThatLostRecordsHaveReturned`
   of `ForcedRecoveryTest`, and `fixed/backup/repair_omits_lost_item.js`.
 - **Cost.** A second replay of each log.
-- **Still open.** If lost records pay 10 from A to B, and B then leaves, the city has 10 too much
-  (`KnownDefectRepairDuplicatesALostLocalPaymentThatCrossedAGap`). The surviving logs equal those in which a script
-  minted the 10, or in which C paid, so no repair is right for all of them. The same holds for the stack from which lost
-  records split units. Trimmed records are unknown.
+- **Still open.** [Local transfers before a departure](repair-changes-totals.md).
 - **Deleted objects.** An object that left in lost records, and that another shard then deleted, came back. The repair
   now drops that copy (`RepairRevivesNoObjectThatAnotherShardHasDeleted`). A deletion alone is not enough: a survivor's
   unsaved records may have deleted an object that the saved ones sent away.

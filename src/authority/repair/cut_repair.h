@@ -18,8 +18,9 @@ struct RepairedCut {
 };
 
 // Afterwards each id and each key exists at most once, every lent group has its loan, and every
-// root can be located. Money has no identity, so a gap may have changed its total. `shards` is
-// indexed by shard, and so is the result of `read_logs`, which is called only if there is a gap.
+// root can be located. Money and units have no identity, so a gap may have raised their totals.
+// `shards` is indexed by shard, and so is the result of `read_logs`, which is called only if there
+// is a gap.
 [[nodiscard]] RepairedCut repair_cut(
     std::span<const AuthoritySnapshot> shards,
     const std::function<std::vector<TransferLog>()>& read_logs = {});

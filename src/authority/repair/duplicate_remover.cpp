@@ -367,7 +367,8 @@ class DuplicateRemover {
         write_contents(container, item->id(), nullptr);
         continue;
       }
-      if (output == nullptr) output = add_undeliverable_message(container.shard).mutable_items();
+      if (output == nullptr)
+        output = add_undeliverable_message(states_[container.shard]).mutable_items();
       proto::Object& copy = *output->Add() = *item;
       if (!is_holder_kept) {
         copy.clear_holder();
@@ -377,15 +378,6 @@ class DuplicateRemover {
       }
       write_contents(container, item->id(), output);
     }
-  }
-
-  proto::Message& add_undeliverable_message(std::uint32_t shard) {
-    proto::ShardState& state = states_[shard];
-    state.set_last_counter(state.last_counter() + 1);
-    proto::Message& message = *state.add_messages();
-    message.set_id(to_number(make_object_id(ShardId{shard}, {}, state.last_counter())));
-    message.set_is_returned(true);
-    return message;
   }
 
   void report_duplicate(const Container& container, const proto::Object& dropped,
@@ -412,6 +404,18 @@ class DuplicateRemover {
 };
 
 }  // namespace
+
+ObjectId allocate_log_id(proto::ShardState& state) {
+  state.set_last_counter(state.last_counter() + 1);
+  return make_object_id(ShardId{state.definition().shard()}, {}, state.last_counter());
+}
+
+proto::Message& add_undeliverable_message(proto::ShardState& state) {
+  proto::Message& message = *state.add_messages();
+  message.set_id(to_number(allocate_log_id(state)));
+  message.set_is_returned(true);
+  return message;
+}
 
 std::vector<std::string> remove_duplicates(std::vector<proto::ShardState>& states,
                                            const Arrivals& arrivals) {

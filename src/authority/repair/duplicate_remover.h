@@ -14,4 +14,8 @@ namespace nimbara {
 [[nodiscard]] std::vector<std::string> remove_duplicates(std::vector<proto::ShardState>& states,
                                                          const Arrivals& arrivals);
 
+[[nodiscard]] ObjectId allocate_log_id(proto::ShardState& state);
+// The message has neither a sender nor a target, so its goods go to a recovery account.
+proto::Message& add_undeliverable_message(proto::ShardState& state);
+
 }  // namespace nimbara

@@ -26,6 +26,40 @@ bool has_other_entry(const std::map<std::uint64_t, Entry>& entries, const Entry&
   return other != entries.end() && !is_same_entry(other->second, entry);
 }
 
+struct RouteSequences {
+  std::uint64_t last_sent = 0;
+  std::uint64_t last_imported = 0;  // Every entry up to it is imported.
+  std::set<std::uint64_t> later_imported;
+};
+
+// Returns false if an unmatched entry is trimmed, or precedes the sequences of rules version 3.
+template <typename Entry>
+bool add_route_entries(const std::map<std::uint64_t, Entry>& sent,
+                       const std::map<std::uint64_t, Entry>& received,
+                       const RouteSequences& sequences, GoodsLedger& ledger) {
+  const auto is_imported = [&](std::uint64_t sequence) {
+    return sequence <= sequences.last_imported || sequences.later_imported.contains(sequence);
+  };
+  const auto is_known = [&](std::uint64_t sequence) {
+    const bool is_sent = sequence <= sequences.last_sent;
+    return is_sent == is_imported(sequence) || (is_sent ? sent : received).contains(sequence);
+  };
+  const auto [first, last] = std::minmax(sequences.last_sent, sequences.last_imported);
+  for (std::uint64_t sequence = first + 1; sequence <= last; ++sequence) {
+    if (!is_known(sequence)) return false;
+  }
+  if (sent.contains(0) || !std::ranges::all_of(sequences.later_imported, is_known)) return false;
+  for (const auto& [sequence, entry] : sent) {
+    if (!is_imported(sequence) || has_other_entry(received, entry))
+      ledger.add_entry(entry, GoodsLedger::Source::surviving);
+  }
+  for (const auto& [sequence, entry] : received) {
+    if (is_imported(sequence) && (sequence > sequences.last_sent || has_other_entry(sent, entry)))
+      ledger.add_entry(entry, GoodsLedger::Source::lost_sending);
+  }
+  return true;
+}
+
 std::string describe_message(const proto::Message& message) {
   std::vector<std::uint64_t> item_ids;
   for (const proto::Object& item : message.items()) item_ids.push_back(item.id());
@@ -152,6 +186,28 @@ bool TransferRepair::is_import_lost(ShardId source, const proto::ForwardedMessag
   if (forwarded.sequence() > get_transfers(destination).get_last_imported_sequence(source))
     return !get_transfers(source).forwarded_messages.contains({destination, forwarded.sequence()});
   return has_other_entry(logs_[to_number(destination)].received[source].messages, forwarded);
+}
+
+bool TransferRepair::add_unmatched_entries(GoodsLedger& ledger) {
+  for (ShardId source{}; to_number(source) < shards_.size(); source = get_successor(source)) {
+    for (ShardId destination{}; to_number(destination) < shards_.size();
+         destination = get_successor(destination)) {
+      const TransferLog::Route& sent = logs_[to_number(source)].sent[destination];
+      const TransferLog::Route& received = logs_[to_number(destination)].received[source];
+      const proto::ShardSequences& outbox = get_transfers(source).get_sequences(destination);
+      const proto::ShardSequences& inbox = get_transfers(destination).get_sequences(source);
+      const RouteSequences groups{
+          outbox.last_sealed_group(),
+          inbox.last_imported_group(),
+          {inbox.later_imported_groups().begin(), inbox.later_imported_groups().end()}};
+      if (!add_route_entries(sent.groups, received.groups, groups, ledger) ||
+          !add_route_entries(sent.messages, received.messages,
+                             {outbox.last_forwarded(), inbox.last_imported()}, ledger)) {
+        return false;
+      }
+    }
+  }
+  return true;
 }
 
 // Returns whether lost records have sent each root of `group` to a shard that has imported it.

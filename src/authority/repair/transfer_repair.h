@@ -7,6 +7,7 @@
 #include <set>
 #include <span>
 
+#include "authority/repair/goods_ledger.h"
 #include "authority/repair/kept_effects.h"
 #include "authority/repair/transfer_log.h"
 
@@ -32,6 +33,9 @@ class TransferRepair {
   // Both are indexed by shard. `logs` may be empty.
   TransferRepair(std::span<const AuthoritySnapshot> shards, std::vector<TransferLog> logs);
 
+  // Adds the entries that were only sent or only imported. Returns false if a log lacks one of
+  // them.
+  [[nodiscard]] bool add_unmatched_entries(GoodsLedger& ledger);
   [[nodiscard]] Arrivals collect_lost_imports(std::vector<std::string>& repairs);
   // Drops the pending messages that lost records have sent on, or whose target they have.
   void erase_sent_messages(std::span<proto::ShardState> states, std::vector<std::string>& repairs);

@@ -1,6 +1,8 @@
 // A forced recovery of one shard, whose survivor lacks the last records.
 #include <gtest/gtest-spi.h>
 
+#include <random>
+
 #include "authority/repair/cut_repair.h"
 #include "authority/reshard/resharding.h"
 #include "authority/state/cut_verification.h"
@@ -33,6 +35,13 @@ constexpr const char* source = R"(
   nimbara.define_action('hand_over', function(actor, target)
     for _, item in ipairs(actor.items) do nimbara.transfer_item(item, actor, target) end
   end)
+  nimbara.define_action('fill', function(actor, count) nimbara.mint_item(actor, 'water', tonumber(count)) end)
+  nimbara.define_action('pour', function(actor, target)
+    for _, item in ipairs(actor.items) do
+      if item.type == 'water' then return nimbara.transfer_item(item, actor, target, math.min(item.quantity, 3)) and nil end
+    end
+  end)
+  nimbara.define_action('merge', function(actor) nimbara.merge_stacks(actor.items[1], actor.items[2]) end)
   nimbara.define_action('discard', function(actor) nimbara.delete_object(actor.items[1]) end)
   nimbara.define_action('tow', function(_, target) nimbara.teleport(target, {x = 500, y = 500}) end)
   nimbara.define_action('scrap', function(_, target) nimbara.delete_object(target) end)
@@ -182,6 +191,25 @@ class ForcedRecoveryTest : public testing::Test, protected DistrictCity {
     EXPECT_THAT(find_authority(list_shards(item)[0])->get_metadata().recovery_accounts,
                 ElementsAre(find_object(item)->holder));
     EXPECT_THAT(losses_, testing::Contains(HasSubstr(fmt::format("item {} (", to_number(item)))));
+  }
+  // Returns the units of all items, after the recovery accounts have got theirs.
+  std::int64_t count_units() {
+    wait_until([&] { return are_outboxes_empty(); });
+    std::int64_t count = 0;
+    for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
+      const proto::ShardState state = find_authority(shard)->take_snapshot().to_proto();
+      for (const proto::Object& object : state.objects()) count += object.data().quantity();
+    }
+    return count;
+  }
+  // Returns the surplus of `goods` that the last repair has reported.
+  [[nodiscard]] std::int64_t find_surplus(const std::string& goods) const {
+    constexpr std::string_view prefix = "the city has ";
+    for (const std::string& line : losses_) {
+      if (line.starts_with(prefix) && line.find(goods + " more than") != std::string::npos)
+        return std::stoll(line.substr(prefix.size()));
+    }
+    return 0;
   }
 
   std::vector<std::string> losses_;  // The losses that the last repair has reported.
@@ -642,6 +670,106 @@ TEST_F(ForcedRecoveryTest, ReturnOfALostTransferOfAnotherShardIsRefused) {
   EXPECT_TRUE(try_return(get_position(2)));
 }
 
+TEST_F(ForcedRecoveryTest, RepairRecoversNoStackThatLostRecordsHaveMerged) {
+  get_driver().log_in(early_west_);
+  run_script(early_west_, "fill", "text: '4'");
+  run_script(late_east_, "fill", "text: '5'");
+  const std::int64_t expected_count = count_units();
+  lose_records(1, [&] {
+    send_goods("post", early_west_, late_east_);
+    wait_until([&] { return find_authority(1)->get_store().get_held_ids(late_east_).size() == 2; });
+    run_script(late_east_, "merge");
+    travel_to_shard(late_east_, 0);
+  });
+
+  repair_city_from_logs();
+
+  EXPECT_EQ(count_units(), expected_count);
+}
+
+TEST_F(ForcedRecoveryTest, RepairRecoversTheUnmergedPartOfAStackOfADroppedHolder) {
+  for (const char* count : {"text: '4'", "text: '7'"}) run_script(late_east_, "fill", count);
+  ASSERT_THAT(find_authority(1)->get_store().get_held_ids(late_east_), testing::SizeIs(2));
+  const std::int64_t expected_count = count_units();
+  lose_records(1, [&] {
+    run_script(late_east_, "merge");
+    send_goods("pour", late_east_, early_east_);
+    travel_to_shard(late_east_, 0);
+  });
+
+  repair_city_from_logs();
+
+  EXPECT_EQ(count_units(), expected_count);
+}
+
+TEST_F(ForcedRecoveryTest, NewStackDisplacesNoRecoveredOne) {
+  get_driver().log_in(early_west_);
+  run_script(early_west_, "fill", "text: '3'");
+  const std::int64_t expected_count = count_units() + 3;
+  lose_records(1, [&] {
+    travel_to_shard(early_west_, 1);
+    send_goods("pour", early_west_, late_east_);
+    run_script(early_west_, "fill", "text: '3'");
+    travel_to_shard(early_west_, 0);
+  });
+
+  repair_city_from_logs();
+
+  EXPECT_EQ(count_units(), expected_count);
+}
+
+TEST_F(ForcedRecoveryTest, RepairRecoversWhatALeavingPlayerHasGivenInLostRecords) {
+  run_script(late_east_, "fill", "text: '8'");
+  const std::int64_t expected_count = count_units();
+  lose_records(1, [&] {
+    expect_payment_to_arrive(late_east_, early_east_);
+    send_goods("pour", late_east_, early_east_);
+    travel_to_shard(late_east_, 0);
+  });
+
+  repair_city_from_logs();
+
+  EXPECT_EQ(count_units(), expected_count);
+  EXPECT_EQ(count_inventory().balance, 400);
+  const std::vector<ObjectId>& accounts = find_authority(0)->get_metadata().recovery_accounts;
+  ASSERT_THAT(accounts, testing::SizeIs(1));
+  EXPECT_EQ(find_object(accounts[0])->data->balance(), 10);
+}
+
+class RandomRepairTest : public ForcedRecoveryTest, public testing::WithParamInterface<int> {};
+
+TEST_P(RandomRepairTest, LosesNoGoodsAndReportsEachSurplus) {
+  const std::array characters{early_west_, late_west_, early_east_, late_east_};
+  const std::array actions{"remit", "post",      "pour",   "pour",
+                           "merge", "hand_over", "travel", "travel"};
+  get_driver().log_in(early_west_);
+  for (const ObjectId character : characters) run_script(character, "fill", "text: '7'");
+  const std::int64_t initial_count = count_units();
+  std::mt19937 random(GetParam());
+  lose_records(1, [&] {
+    expect_payment_to_arrive(early_east_, late_west_);
+    for (int count = 0; count < 12; ++count) {
+      const std::size_t index = random() % characters.size();
+      const ObjectId target = characters[(index + 1 + random() % 3) % characters.size()];
+      const std::string action = actions[random() % actions.size()];
+      const std::string argument = action == "travel"
+                                       ? fmt::format("text: '{}'", random() % 3)
+                                       : fmt::format("object: {}", to_number(target));
+      std::ignore = run_action(characters[index], {},
+                               script::make_script_action(action, {}, argument).ShortDebugString());
+      cluster.run_for(300ms);
+    }
+  });
+
+  repair_city_from_logs();
+
+  SCOPED_TRACE(testing::PrintToString(losses_));
+  EXPECT_EQ(count_units(), initial_count + find_surplus("units of 'water'"));
+  EXPECT_EQ(count_inventory().balance, 400 + find_surplus("money"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomRepairTest, testing::Range(1, 9));
+
 // Expected to fail: no surviving log tells whether late_east_ was paid or has minted the money.
 TEST_F(ForcedRecoveryTest, KnownDefectRepairDuplicatesALostLocalPaymentThatCrossedAGap) {
   lose_records(1, [&] {
@@ -649,6 +777,7 @@ TEST_F(ForcedRecoveryTest, KnownDefectRepairDuplicatesALostLocalPaymentThatCross
     travel_to_shard(late_east_, 0);
   });
   repair_city_from_logs();
+  EXPECT_EQ(find_surplus("money"), 10);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_inventory().balance, 400), "410");
 }
 
@@ -813,6 +942,56 @@ TEST_F(ForcedRecoveryTest, ClaimThatTheDirectoryLostIsDecided) {
   repair_city(0, "the import of messages");
   EXPECT_EQ(find_object(item_)->data->key_claims_size(), 0);
   EXPECT_EQ(find_object(item_)->data->unique_key(), "plate");
+}
+
+// Two cities differ only in whether a lost record has paid or minted 10 money.
+class AmbiguousLossTest : public testing::Test {
+ protected:
+  class City : DistrictCity {
+   public:
+    // Returns the true total, and each shard's surviving transactions and imported objects.
+    std::pair<std::int64_t, std::vector<std::string>> lose_credit(const std::string& action) {
+      set_content(script::make_content(std::string(source) + R"(
+        nimbara.define_action('earn', function(actor) nimbara.mint_money(actor, 10) end)
+        nimbara.define_action('take', function(actor, payer) nimbara.transfer_money(payer, actor, 10) end))"));
+      const ObjectId payer = add_character(1, make_pose(1'500, 500));
+      const ObjectId payee = add_character(1, make_pose(1'500, 500));
+      start_city();
+      cluster.run_for(2s);
+      std::int64_t total = 0;
+      lose_records(1, [&] {
+        get_driver().queue_action(
+            payee,
+            script::make_script_action(action, {}, fmt::format("object: {}", to_number(payer))));
+        get_driver().queue_action(payee, script::make_script_action("travel", {}, "text: '0'"));
+        cluster.run_for(2s);
+        total = count_inventory().balance;
+      });
+      std::vector<std::string> records(shard_count);
+      for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
+        const auto add_record = [&](const auto&, const proto::Record& record, const auto&) {
+          for (const auto& transaction : record.session_record().batch().transactions())
+            records[shard] += transaction.action() + transaction.handler() + "\n";
+          for (const proto::SealedGroup& group : record.import_entries().groups()) {
+            for (const proto::Object& object : group.objects())
+              records[shard] += object.data().ShortDebugString() + "\n";
+          }
+        };
+        std::ignore = replay_stored_log(*find_leader(shard)->disk, {"/data"}, add_record);
+      }
+      return {total, records};
+    }
+  };
+};
+
+TEST_F(AmbiguousLossTest, LostPaymentAndLostMintLeaveEqualLogs) {
+  const auto [paid_total, paid_logs] = City().lose_credit("take");
+  const auto [minted_total, minted_logs] = City().lose_credit("earn");
+
+  EXPECT_EQ(paid_total, 200);
+  EXPECT_EQ(minted_total, 210);
+  EXPECT_THAT(paid_logs.front(), HasSubstr("balance: 110"));
+  EXPECT_EQ(paid_logs, minted_logs);
 }
 
 class LostLinkTest : public testing::Test, protected DistrictCity {};
