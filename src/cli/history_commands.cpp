@@ -12,6 +12,7 @@
 #include "monitoring/metrics_server.h"
 #include "operations/history/database/time_text.h"
 #include "operations/history/service/provisional_history.h"
+#include "operations/history/service/sequence_limit.h"
 #include "operations/history/service/service.h"
 #include "protocol/codec/accounts.h"
 
@@ -136,7 +137,8 @@ void run_console(const ConsoleArguments& arguments) {
       {directory, get_first_shard_addresses(arguments.cluster), load_credentials(arguments.cluster),
        load_console_configuration(arguments), arguments.cluster.access.metrics_address,
        extend_report, history::get_erasure_file(arguments.cluster.directory),
-       history::get_webhook_start_file(arguments.cluster.directory)});
+       history::get_webhook_start_file(arguments.cluster.directory),
+       history::get_sequence_limit_file(arguments.cluster.directory)});
   spdlog::info("recording the history in {}", directory.string());
   console::Server server(options, service);
   spdlog::info("serving the console at {}", server.get_url());

@@ -106,6 +106,8 @@ class HistoryService::Implementation final : public FollowerProcess {
                   StreamStart::first_entry) {
     std::filesystem::remove_all(get_provisional_directory(options_.directory));
     indexer_.enable_sequence_jumps();
+    if (!options_.sequence_limit_file.empty())
+      indexer_.get_writer().open_sequence_limit(options_.sequence_limit_file);
     const auto first_cursor = indexer_.get_writer().find_lost_webhook_cursor();
     for (const WebhookOptions& webhook : options_.configuration.webhooks) {
       // A release without starts may have sent any entry to a webhook that has a cursor.

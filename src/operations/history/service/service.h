@@ -24,8 +24,9 @@ struct ServiceOptions {
   std::string metrics_address;  // Empty: no health and metrics endpoints.
   // Extends the report of those endpoints. It runs on a thread of the service.
   std::function<void(HealthReport&)> extend_health_report;
-  std::filesystem::path erasure_file;        // See erasure_list.h.
-  std::filesystem::path webhook_start_file;  // See webhook_starts.h.
+  std::filesystem::path erasure_file;         // See erasure_list.h.
+  std::filesystem::path webhook_start_file;   // See webhook_starts.h.
+  std::filesystem::path sequence_limit_file;  // See sequence_limit.h.
 };
 
 struct ObjectState {
