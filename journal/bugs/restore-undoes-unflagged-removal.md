@@ -7,5 +7,14 @@
   removal, and the staff log has no command of a client.
 - **Fix.** If the restored staff log and the later one end with the same grant, the later cluster has had it, so its absence is a removal.
 - **Test.** `RestoredAccessTest.KeepsAnUnloggedRemovalOfAnEarlierReleaseAfterALoggedGrant`.
-- **Still open** if a client has made the grant too. The later cluster's cut would decide it, but states of 0.3.0 have no leader starts
-  from which to derive it. Only that cluster's history has the commands, if its backup has one; reading them was not tried.
+
+## A grant that a client has made too
+
+- **Fix.** If the restored state is of 0.3.0, and a later cluster lacks a grant without a flag or a logged command, the restore reads the
+  history in that cluster's full files. An executed allowlist command after the cut, for an account that is not allowlisted, ends in a removal.
+- **Test.** `UnflaggedRemovalTest`. It writes the entry in the form that the source of 0.3.0 has; no program of 0.3.0 was run.
+- **Cost.** A temporary copy of those histories, only in that case.
+- **Still open** if those files have no history, or it has dropped the event. Take a later cluster that was restored from before the grant,
+  and one from after it with a client's removal. Both have an account without the grant and without a flag, and the same staff log, whose
+  `restore` entry has no cut. The states of 0.3.0 have no leader starts. Ticks and action sequences don't decide it, since any payment or
+  action raises them too. The first needs the grant kept, and the second removed. The restore keeps it, and warns with the character's id.

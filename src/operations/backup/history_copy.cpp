@@ -153,4 +153,21 @@ bool HistoryCopy::write_next_block(BackupWriter& writer) {
   return true;
 }
 
+void extract_history(storage::FileSystem& file_system, const BackupReader& full_file,
+                     const storage::Path& history_directory) {
+  file_system.create_directory(history_directory);
+  const auto database = file_system.open_file(history::get_database_file(history_directory),
+                                              storage::OpenMode::create);
+  std::uint64_t offset = 0;
+  full_file.read_blocks([&](const proto::BackupBlock& block) {
+    database->write_at(offset, block.history());
+    offset += block.history().size();
+  });
+  database->sync();
+  if (offset == 0) return;
+  history::Database(history::get_database_file(history_directory),
+                    history::Database::Access::create)
+      .check_pages();
+}
+
 }  // namespace nimbara::backup

@@ -49,4 +49,8 @@ class HistoryCopy {
   std::uint64_t offset_ = 0;
 };
 
+// Without a history in `full_file`, the database is empty, and an indexer starts it with a gap.
+void extract_history(storage::FileSystem& file_system, const BackupReader& full_file,
+                     const storage::Path& history_directory);
+
 }  // namespace nimbara::backup

@@ -6,6 +6,7 @@
 
 #include "authority/state/account_lookup.h"
 #include "operations/backup/chain_replay.h"
+#include "operations/backup/history_copy.h"
 #include "operations/history/database/time_text.h"
 #include "protocol/codec/accounts.h"
 
@@ -15,6 +16,8 @@ namespace {
 using console::Member;
 using console::Scope;
 using Members = std::vector<Member>;
+
+constexpr std::uint32_t release_030_rules_version = 3;
 
 // Both lists are oldest first.
 struct ClusterFiles {
@@ -142,6 +145,60 @@ bool has_inherited_grant(const AllowlistOperations& restored, const AllowlistOpe
          restored.at(target) == entry->second;
 }
 
+bool is_allowlisted(const AccessTable& table, const std::string& key) {
+  return table.contains(key) && table.at(key).is_allowlisted();
+}
+
+// Returns the targets of the allowlist commands after cut_time_us in the history of `full_file`.
+std::set<ObjectId> read_allowlist_targets(storage::FileSystem& file_system,
+                                          const storage::Path& temporary_directory,
+                                          const BackupReader& full_file, std::int64_t cut_time_us) {
+  std::set<ObjectId> targets;
+  try {
+    extract_history(file_system, full_file, temporary_directory);
+    history::Database database(history::get_database_file(temporary_directory),
+                               history::Database::Access::create);
+    if (database.query_integer("PRAGMA user_version") != 0) {
+      history::Statement rows = database.prepare(R"(
+        SELECT payload ->> '$.target.object' FROM entries
+        WHERE time_us > ? AND CASE WHEN name = 'staff_outcome'
+          THEN payload ->> 'command' = 'allowlist' AND payload ->> 'result' = 0 END)");
+      for (rows.bind(cut_time_us); rows.step();) targets.insert(rows.get_integer<ObjectId>(0));
+    }
+  } catch (const history::DatabaseError& error) {
+    if (error.is_resource_error()) throw;
+    spdlog::warn("the history in {} is damaged: {}", full_file.get_path().string(), error.what());
+  } catch (const storage::DamageError& error) {
+    spdlog::warn("{}", error.what());
+  }
+  std::filesystem::remove_all(temporary_directory);
+  return targets;
+}
+
+// `missing_grants` has the user keys, by character, that `cluster` has not allowlisted since its
+// first file. If its history has an allowlist command for one, the last such command is a removal.
+std::vector<std::string> select_unflagged_removals(storage::FileSystem& file_system,
+                                                   const storage::Path& temporary_directory,
+                                                   const ClusterFiles& cluster,
+                                                   std::int64_t cut_time_us,
+                                                   std::map<ObjectId, std::string> missing_grants) {
+  std::vector<std::string> keys;
+  for (const BackupChain* chain : cluster.chains) {
+    if (missing_grants.empty()) break;
+    for (const ObjectId target : read_allowlist_targets(file_system, temporary_directory,
+                                                        chain->files.front(), cut_time_us)) {
+      if (const auto grant = missing_grants.extract(target)) keys.push_back(grant.mapped());
+    }
+  }
+  for (const auto& [target, key] : missing_grants) {
+    spdlog::warn(
+        "a later cluster lacks the allowlisting of character {}, and release 0.3.0 has not saved "
+        "whether that is a removal; repeat the removal if it is",
+        to_number(target));
+  }
+  return keys;
+}
+
 // Returns expiry_us, unless the staff log shows that this ban precedes the cut: the restored state
 // has it already, or has lifted it. Then returns the longest of the bans that follow the cut, or 0.
 std::int64_t find_later_ban_expiry(const ConsoleImporter& importer, const SavedAccess& saved,
@@ -253,13 +310,18 @@ void apply_withdrawals(const Members& earlier, const Members& later, console::Me
 
 }  // namespace
 
-AccessRestrictions find_later_restrictions(ConsoleImporter importer,
+AccessRestrictions find_later_restrictions(storage::FileSystem& file_system,
+                                           const storage::Path& console_directory,
                                            const std::vector<BackupChain>& chains,
                                            const proto::BackupManifest& cut,
                                            const history::CityState& restored_state,
                                            std::int64_t cut_time_us,
                                            const history::ErasureList& erasures) {
   const std::int64_t now_us = history::to_time_us(WallTime::clock::now());
+  ConsoleImporter importer(file_system, console_directory);
+  const bool may_lack_removal_flags =
+      restored_state.get_shards().front().authority.get_metadata().rules_version <=
+      release_030_rules_version;
   const AccessTable restored = read_access_table(restored_state);
   AccessTable restricted = restored;
   // The restored state has such an inherited restriction already, unless it was lifted.
@@ -278,6 +340,7 @@ AccessRestrictions find_later_restrictions(ConsoleImporter importer,
                             : read_first_access(cluster.chains, /*includes_increments=*/false);
     if (!earlier) continue;
     history::ErasureList unapplied_erasures;
+    std::map<ObjectId, std::string> missing_grants;  // Neither a flag nor the staff log tells why.
     // The staff log names characters by id, and only the final state has all of them.
     const auto read_table = [&](const history::CityState& state) {
       const Authority& directory = state.get_shards().front().authority;
@@ -290,6 +353,10 @@ AccessRestrictions find_later_restrictions(ConsoleImporter importer,
             (!has_flag &&
              has_inherited_grant(restored_operations, saved.allowlist_operations, target))) {
           earlier->table[key].set_is_allowlisted(true);
+        } else if (may_lack_removal_flags && target != ObjectId{} && access.is_allowlisted() &&
+                   !has_flag && !is_allowlisted(table, key) &&
+                   !is_allowlisted(earlier->table, key)) {
+          missing_grants[target] = key;
         }
       }
       for (auto& [key, access] : table) {
@@ -307,6 +374,11 @@ AccessRestrictions find_later_restrictions(ConsoleImporter importer,
     const auto later = read_first_access(cluster.chains | std::views::reverse,
                                          /*includes_increments=*/true, read_table);
     if (!later) continue;
+    for (const std::string& key :
+         select_unflagged_removals(file_system, console_directory.parent_path() / "later_history",
+                                   cluster, cut_time_us, missing_grants)) {
+      earlier->table[key].set_is_allowlisted(true);
+    }
     // A ban is no missing grant, so it counts even if it precedes the cluster's first file.
     for (auto& [key, access] : earlier->table) access.clear_ban_expiry_wall_time_us();
     for (auto& [key, restriction] : find_restrictions(earlier->table, later->table, now_us)) {

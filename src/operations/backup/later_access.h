@@ -2,7 +2,7 @@
 //
 // A directory may go on with the files of a restored cluster. That cluster lacks what was granted
 // after its own cut, so a missing grant is a withdrawal only between two files of one cluster,
-// or if the account or the staff log has the withdrawal.
+// or if the account, the staff log or the history has the withdrawal.
 #pragma once
 
 #include "operations/backup/backup_set.h"
@@ -20,7 +20,8 @@ struct MemberChanges {
 };
 
 // In both, `cut` is a manifest of the restored chain. An erased user has no restriction.
-[[nodiscard]] AccessRestrictions find_later_restrictions(ConsoleImporter importer,
+[[nodiscard]] AccessRestrictions find_later_restrictions(storage::FileSystem& file_system,
+                                                         const storage::Path& console_directory,
                                                          const std::vector<BackupChain>& chains,
                                                          const proto::BackupManifest& cut,
                                                          const history::CityState& restored_state,

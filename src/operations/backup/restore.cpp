@@ -14,6 +14,7 @@
 #include "operations/backup/chain_replay.h"
 #include "operations/backup/district_replacement.h"
 #include "operations/backup/game_state_repair.h"
+#include "operations/backup/history_copy.h"
 #include "operations/backup/record_times.h"
 #include "operations/backup/replica_reader.h"
 #include "operations/backup/restored_users.h"
@@ -37,24 +38,6 @@ class ReshardingError final : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
 };
-
-// Without a history in the file, the indexer starts one with a gap.
-void extract_history(storage::FileSystem& file_system, const BackupReader& full_file,
-                     const storage::Path& history_directory) {
-  file_system.create_directory(history_directory);
-  const auto database = file_system.open_file(history::get_database_file(history_directory),
-                                              storage::OpenMode::create);
-  std::uint64_t offset = 0;
-  full_file.read_blocks([&](const proto::BackupBlock& block) {
-    database->write_at(offset, block.history());
-    offset += block.history().size();
-  });
-  database->sync();
-  if (offset == 0) return;
-  history::Database(history::get_database_file(history_directory),
-                    history::Database::Access::create)
-      .check_pages();
-}
 
 // The replay compares the record at a cursor only if the backup has that record.
 void check_earlier_cursors(const std::map<ShardId, history::ShardCursor>& cursors,
@@ -301,8 +284,8 @@ RestoreResult write_cluster_data(storage::FileSystem& file_system,
   reconcile_users(indexer.get_writer().get_erasure_progress().erased_characters, state);
   if (time_us) {
     result.later_restrictions =
-        find_later_restrictions(ConsoleImporter(file_system, console_directory), chains, manifest,
-                                state, result.latest_time_us, read_city_erasures(options, state));
+        find_later_restrictions(file_system, console_directory, chains, manifest, state,
+                                result.latest_time_us, read_city_erasures(options, state));
   }
   const AccessRestrictions restrictions =
       options.lifts_later_restrictions ? AccessRestrictions() : result.later_restrictions;

@@ -255,14 +255,55 @@ TEST_F(RestoredAccessTest, GrantThatALaterClusterHasRolledBackImpliesNoRemoval) 
   EXPECT_THAT(restore_backup(format_time(2)), Not(HasSubstr("Kept the later")));
 }
 
-// Expected to fail: without a logged grant, the files equal those of a cluster from an earlier cut.
-TEST_F(RestoredAccessTest, KnownDefectLosesAnUnloggedRemovalOfAnEarlierRelease) {
-  switch_to_restored_cluster();
-  set_access("");
+class UnflaggedRemovalTest : public RestoredAccessTest {
+ protected:
+  UnflaggedRemovalTest() {
+    initial_state.set_rules_version(3);
+    switch_to_restored_cluster();
+    set_access("");
+  }
+
+  // The file's history has the outcome of an allowlist command for ada, as release 0.3.0 saved it.
+  void write_file_with_outcome(std::int64_t time_s, proto::ResultCode result) {
+    const nlohmann::json payload{
+        {"command", "allowlist"},
+        {"result", result},
+        {"target", {{"object", std::to_string(initial_state.objects(1).id())}}}};
+    std::filesystem::remove(get_path("history.sqlite"));
+    {
+      history::Database database(get_path("history.sqlite"), history::Database::Access::create);
+      database.execute("CREATE TABLE entries (time_us, name, payload); PRAGMA user_version = 2");
+      database.prepare("INSERT INTO entries VALUES (?, 'staff_outcome', ?)")
+          .run(start_time_us + time_s * 1'000'000, payload.dump());
+    }
+    add_blocks = [&](BackupWriter& writer, proto::BackupManifest&) {
+      writer.add_history(storage::read_file(file_system, get_path("history.sqlite")));
+    };
+    write_full_file(10);
+  }
+};
+
+TEST_F(UnflaggedRemovalTest, KeepsARemovalThatOnlyTheLaterHistoryHas) {
+  write_file_with_outcome(/*time_s=*/5, proto::RESULT_OK);
+
+  EXPECT_THAT(restore_backup(format_time(2)), HasSubstr("Kept the later removal of account:ada"));
+  EXPECT_FALSE(std::filesystem::exists(get_path("new/later_history")));
+}
+
+TEST_F(UnflaggedRemovalTest, IgnoresACommandBeforeTheCutAndARefusedOne) {
+  write_file_with_outcome(/*time_s=*/0, proto::RESULT_OK);
+  write_file_with_outcome(/*time_s=*/5, proto::RESULT_WRONG_KIND);
+
+  EXPECT_THAT(restore_backup(format_time(2)), Not(HasSubstr("Kept the later")));
+}
+
+// Expected to fail: without a history, the files equal those of a cluster from an earlier cut.
+TEST_F(UnflaggedRemovalTest, KnownDefectLosesAnUnloggedRemovalOfAnEarlierRelease) {
   write_full_file(10);
 
   const std::string output = restore_backup(format_time(2));
 
+  EXPECT_THAT(output, HasSubstr("repeat the removal if it is"));
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(output, HasSubstr("Kept the later removal of account:ada")),
                           "output");
 }
