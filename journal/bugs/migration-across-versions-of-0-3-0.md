@@ -11,3 +11,11 @@
   dropped field from a migration that needs it, which loses data.
 - **Tests.** `DroppedFieldTest`, and `DormantMigrationTest.KnownDefectResetFieldGetsALaterDefaultWithoutFormerSettings`.
 - **Cost.** One pass over the fields per migration step.
+
+## Both histories
+
+`AmbiguousEditsTest` applies two sequences of edits for each case, and removes what 0.3.0 did not save. The content and the dormant
+object are then equal, and the objects that stayed live differ. So no migration of the dormant one is right in both.
+
+The first version of that test failed, because the type's `revision` counts the edits, and so showed the skipped version. That gives
+no fix: a change of visibility raises the revision too, and the test now has one.

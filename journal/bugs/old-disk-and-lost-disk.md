@@ -7,3 +7,5 @@
 - **Why there is no fix.** No disk has the entry, so only a refusal could be gained. But the three disks equal those of
   a shard that stopped before the entry and then lost only B's disk. That single fault must recover by itself, and
   a refusal would lead to a forced recovery with the same result. Five voters tolerate both faults.
+- **Both histories.** `RaftIdentityTest.OldDiskAndEmptyDiskLeaveNoTraceOfAnEntry` runs the shard with and without the entry, and finds the
+  remaining disks equal.

@@ -306,27 +306,58 @@ TEST_F(ImportTest, ExtendsNoAccountOfAService) {
       testing::ThrowsMessage<InvalidImport>(HasSubstr("\"shop\" belongs to a service")));
 }
 
-// Expected to fail: release 0.5.0 has saved only one hash of a holder's id and of all its items.
-TEST_F(ImportTest, KnownDefectItemRowOfRelease050IsRepeatedInAnotherHolder) {
-  const std::string header = "type,id,account,holder\n";
-  const std::string old_text = header + "character,1,ada,\ncoffee,5,,1\n";
-  before_proposal_ = [&](proto::Record record) {
-    if (!record.has_create_rows()) return;
-    RowReader reader(*authority_->get_metadata().definition, /*runs_on_create=*/false);
-    std::istringstream stream(old_text);
-    reader.read_file("a.csv", stream);
-    proto::CreateRows::Row& row = *record.mutable_create_rows()->mutable_rows(0);
-    row.clear_item_row_keys();
-    row.add_item_row_keys(std::move(reader).take_rows().rows[0].all_items_key);
-    apply_record(record);
-  };
-  import_files({{"a.csv", old_text}});
-  before_proposal_ = nullptr;
+class FormerImportTest : public ImportTest {
+ protected:
+  // Saves the keys of release 0.5.0: only one hash of a holder's id and of all its item rows.
+  void import_as_release_050(const std::string& text) {
+    before_proposal_ = [&](proto::Record record) {
+      if (!record.has_create_rows()) return;
+      RowReader reader(*authority_->get_metadata().definition, /*runs_on_create=*/false);
+      std::istringstream stream(text);
+      reader.read_file("a.csv", stream);
+      items_key_ = std::move(reader).take_rows().rows[0].all_items_key;
+      proto::CreateRows::Row& row = *record.mutable_create_rows()->mutable_rows(0);
+      row.clear_item_row_keys();
+      row.add_item_row_keys(items_key_);
+      apply_record(record);
+      row.clear_item_row_keys();
+      record_without_key_ = record.SerializeAsString();
+    };
+    import_files({{"a.csv", text}});
+    before_proposal_ = nullptr;
+  }
+
+  const std::string header_ = "type,id,account,holder\n";
+  std::string items_key_;
+  std::string record_without_key_;
+};
+
+// Expected to fail; the next test has the reason.
+TEST_F(FormerImportTest, KnownDefectItemRowOfRelease050IsRepeatedInAnotherHolder) {
+  import_as_release_050(header_ + "character,1,ada,\ncoffee,5,,1\n");
   ASSERT_EQ(recorded_quantity_, 1);
 
-  std::ignore = get_error({{"b.csv", header + "character,2,bob,\ncoffee,5,,2\n"}});
+  std::ignore = get_error({{"b.csv", header_ + "character,2,bob,\ncoffee,5,,2\n"}});
 
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recorded_quantity_, 1), "recorded_quantity_");
+}
+
+// A later row `coffee,5` is a repetition only in the first city. The key depends on the other
+// item's id too, which no later file needs to have.
+TEST_F(FormerImportTest, CitiesWithAndWithoutAnItemRowDifferOnlyInAHashOfAllItems) {
+  const proto::ShardState empty_state = authority_->take_snapshot().to_proto();
+  std::set<std::string> keys;
+  std::set<std::string> records;
+  for (const char* items : {"coffee,5,,1\ncoffee,first,,1\n", "coffee,6,,1\ncoffee,first,,1\n",
+                            "coffee,5,,1\ncoffee,second,,1\n"}) {
+    authority_ = std::make_unique<Authority>(empty_state);
+    import_as_release_050(header_ + "character,1,ada,\n" + items);
+    keys.insert(items_key_);
+    records.insert(record_without_key_);
+  }
+
+  EXPECT_THAT(keys, testing::SizeIs(3));
+  EXPECT_THAT(records, testing::SizeIs(1));
 }
 
 TEST_F(ImportTest, LateConflictStatesTheCreatedRows) {

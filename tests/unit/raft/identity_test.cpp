@@ -291,6 +291,30 @@ TEST(RaftIdentityTest, KnownDefectOldDiskAndEmptyDiskLoseAnEntryWithoutAnError) 
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "leader completeness");
 }
 
+// Both shards restart from the same three disks, so no replica can act differently in them. The
+// one without the command has lost only one disk, and must recover by itself.
+TEST(RaftIdentityTest, OldDiskAndEmptyDiskLeaveNoTraceOfAnEntry) {
+  const auto describe_remaining_disks = [](bool has_command) {
+    Scenario scenario;
+    const Disk old_disk = scenario.get_replica(0).disk;
+    scenario.crash_replica(2);
+    if (has_command) scenario.commit_command("saved");
+    for (const int index : {0, 1}) scenario.crash_replica(index);
+    std::vector<std::string> descriptions;
+    for (const Disk& disk :
+         {has_command ? old_disk : scenario.get_replica(0).disk, scenario.get_replica(2).disk}) {
+      descriptions.push_back(fmt::format("{} {} {}", to_number(disk.id),
+                                         to_number(disk.stored.term),
+                                         to_number(disk.stored.base.index)));
+      for (const Entry& entry : disk.stored.entries)
+        descriptions.push_back(fmt::format("{} {}", to_number(entry.term), *entry.payload));
+    }
+    return descriptions;
+  };
+
+  EXPECT_EQ(describe_remaining_disks(true), describe_remaining_disks(false));
+}
+
 TEST(RaftIdentityTest, OldDiskFromTwoVotersLosesNothingAfterAPromotion) {
   Scenario scenario({.voter_count = 2, .spare_count = 1});
   const Disk old_disk = scenario.get_replica(0).disk;

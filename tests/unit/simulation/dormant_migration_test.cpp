@@ -206,6 +206,63 @@ TEST_F(DormantMigrationTest, KnownDefectResetFieldGetsALaterDefaultWithoutFormer
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dormant_state, expected), "dormant_state");
 }
 
+// Each test has two sequences of edits that release 0.3.0 saved as the same content, and after
+// which the same dormant card needs different states.
+class AmbiguousEditsTest : public DormantMigrationTest {
+ protected:
+  struct Result {
+    std::string content;
+    std::string dormant_data;
+    std::string live_state;
+  };
+
+  // Each of `edits` is a version and its fields.
+  Result run_edits(const std::string& initial_fields,
+                   const std::vector<std::pair<int, std::string>>& edits,
+                   const std::string& migration) {
+    definition_ = initial_definition_;
+    EXPECT_TRUE(apply_edit(1, initial_fields, ""));
+    const ObjectId card = mint_card();
+    const std::string dormant_data = store_.get(card).data->SerializeAsString();
+    std::string live_state;
+    for (const auto& [version, fields] : edits) {
+      std::string source;
+      for (int number = 2; number <= version; ++number)
+        source += fmt::format("nimbara.define_migration('card', {}, {}) ", number, migration);
+      EXPECT_TRUE(apply_edit(version, fields, source));
+      live_state = update_card(card);
+    }
+    clear_type_history();
+    return {content_.get_message().DebugString(), dormant_data, live_state};
+  }
+  static void expect_ambiguity(const Result& first, const Result& second) {
+    EXPECT_EQ(first.content, second.content);
+    EXPECT_EQ(first.dormant_data, second.dormant_data);
+    EXPECT_NE(first.live_state, second.live_state);
+  }
+
+ private:
+  proto::WorldDefinition initial_definition_ = definition_;
+};
+
+// A change of visibility raises the type's revision as a version does.
+TEST_F(AmbiguousEditsTest, DroppedFieldHidesWhetherAVersionWasSkipped) {
+  const std::string hidden = "fields.a.type = 'integer'\n";
+  const std::string visible = "fields.a = { type = 'integer', visibility = 'public' }";
+  const std::string initial = hidden + "fields.bonus = { type = 'integer', default = 10 }";
+  expect_ambiguity(run_edits(initial, {{2, hidden}, {3, visible}}, "record_input"),
+                   run_edits(initial, {{3, hidden}, {3, visible}}, "record_input"));
+}
+
+TEST_F(AmbiguousEditsTest, ChangedDefaultHidesItsVersion) {
+  const std::string before = "fields.a.type = 'integer'";
+  const std::string after = "fields.a = { type = 'integer', default = 100 }";
+  const std::string migration =
+      "function(fields) if fields.trace == '' then fields.a, fields.trace = nil, 'reset' end end";
+  expect_ambiguity(run_edits(before, {{2, before}, {3, after}}, migration),
+                   run_edits(before, {{2, after}, {3, after}}, migration));
+}
+
 TEST_F(DormantMigrationTest, CorrectionOfAVersionStillAppliesAfterTheNextOne) {
   std::string source = "nimbara.define_migration('card', 2, function(fields) fields.a = 1.5 end) ";
   const std::string corrected_fields =
