@@ -1,5 +1,5 @@
 // Ada sends 4 apples to Bob in district 1, who merges them into his stack and travels to district 0. A forced recovery of shard 1 loses
-// these records. `restore --from-replicas` keeps Bob's 14, and puts the 4 into a recovery account too. --control omits the merge.
+// these records. `restore --from-replicas` kept Bob's 14, and put the 4 into a recovery account too. --control omits the merge.
 import { execFileSync } from "node:child_process";
 import { Cluster, IS_CONTROL, callAction, expectEqual, requireCommand, requireOk, sleep, teleportPlayer, waitUntil } from "../../harness/index.js";
 import { forceRecovery, restoreInPlace } from "../../harness/recovery.js";
