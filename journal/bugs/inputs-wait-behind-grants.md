@@ -10,12 +10,8 @@
 - **Rejected.** `TCP_NOTSENT_LOWAT` bounds only the sender's kernel. A fixed window is either too large for 120 kB/s or too small for a
   round trip of 200 ms.
 - **Tests.** `LongWorkTest.InputsDoNotWaitBehindTheGrantsOfTwoSlowSuccessors`.
-- **Still open.** The tester's script now waits 3.9 to 4.6 s, but 4 of 8 runs on busy CPUs waited 5.1 to 9.0 s. Its successors have just joined, and
-  by the code a player overtakes only the groups of its own record, so it waits behind their earlier handoffs. With three times the objects it waits over 10 s in
-  8 of 8 runs: `open/stress/takeover_waits_behind_earlier_grants.js`, which replaces that script. Overtaking across records needs `Attach` to report each
-  early group with its grant index, or a new leader would send it twice. That was not built.
-- **Cost.** One receipt for each 16 KiB or more of grants. A grant above 128 KiB waits for a round trip after that part. An action on an
-  object that has yet to arrive still waits for it. Peer protocol 5 has `grant_receipt`.
+- **Cost.** One receipt for each 16 KiB or more of grants. A grant above 128 KiB waits for a round trip after that part.
+  Peer protocol 5 has `grant_receipt`.
 
 ## Regression: slow nodes replaced each other
 
@@ -26,6 +22,23 @@
 - **Fix.** A takeover prefers nodes without a slow link. A node is replaced only if the rest of its grant would take 2.5 s, and only
   while at most two nodes have had a slow link within a minute.
 - **Tests.** `fixed/nodes/two_slow_nodes_exchange_takeovers.js`, `LongWorkTest.SlowLinksOfAllNodesCauseAtMostTwoReplacements`.
-- **Still open.** That script waited 3.8 s in one run, but 6.1 to 7.3 s in three runs on saturated CPUs, which had no takeover of a running node.
-  Those were not traced. It therefore tests the end of the loop, and not the 5 s, which remain a known issue on slow links.
 - **Cost.** From the third slow link on, a node receives its whole grant, however long that takes.
+
+## Players and targets waited behind earlier grants
+
+- **Symptom.** After both fixes, the first script waited 5.1 to 9.0 s in 4 of 8 runs on busy CPUs, and over 10 s with 6 MB. The second waited up to 8.3 s.
+  Their tests [had been weakened](../weakened-checks.md) instead.
+- **Causes.** There were three.
+  1. A player overtook only the groups of its own record, and successors that had just joined had megabytes of earlier handoffs queued.
+  2. In the second script, each action needs a sign with one of the highest ids, which was sent last. Three runs waited 3.9, 4.3 and 5.4 s, and 3,000 signs
+     take 3.9 s at 800 kB/s.
+  3. A shaper passes a burst at once. One receipt then showed a rate far above the link's, and the window let hundreds of kilobytes into the buffers.
+- **Fix.** Online players, and after them the targets of `TargetRequest`s, overtake every unsent group. `Attach` reports each such root with its grant index, so a new
+  leader repeats none. A receipt enlarges the window by at most the bytes that it confirms.
+- **First version.** It had only the overtaking. With 6 MB, 11 runs waited 1.0 to 6.3 s, most of them over 2.6 s. A trace of the proxy's reads showed the third cause.
+  With the bounded growth, 12 runs waited 0.6 to 1.5 s, at a load of 3 per CPU. Five runs of the second script waited at most 1.5 s, already with the first version.
+- **Tests.** `LongWorkTest.PlayersOfATakeoverDoNotWaitForEarlierHandoffs`, `NewLeaderRepeatsExactlyTheUnsentGroupsOfSeveralRecords` and
+  `ActionDoesNotWaitForTheGrantsAheadOfItsTarget` failed before. `fixed/nodes/takeover_waits_behind_earlier_grants.js` has both sizes, and
+  `two_slow_nodes_exchange_takeovers.js` has its limit of 5 s again.
+- **Cost.** The window at most doubles per round trip, so a grant of 6 MB needs about six. The leader keeps a hash set of the unsent roots. A message to a
+  player, such as a payment, is still delivered only when its node's queue is empty.

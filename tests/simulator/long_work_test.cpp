@@ -7,6 +7,13 @@
 namespace nimbara {
 namespace {
 
+constexpr auto read_script =
+    "nimbara.define_action('read', function(_, target) return target.balance end)";
+
+proto::Action make_read_action(ObjectId target) {
+  return script::make_script_action("read", {}, fmt::format("object: {}", to_number(target)));
+}
+
 class LongWorkTest : public testing::Test {
  protected:
   void start_city(const CityOptions& options = {}) {
@@ -47,6 +54,24 @@ class LongWorkTest : public testing::Test {
 
   Duration measure_payment() {
     return measure_action(make_action(bob_, "remote_pay { amount: 1 }"));
+  }
+
+  void start_takeover_behind_handoffs() {
+    enlarge_containers(16'000);
+    set_script(read_script);
+    start_city({.node_count = 1});
+    city_->add_node().downlink_bytes_per_second = 120'000;
+    city_->cluster.run_for(1'500ms);
+    ASSERT_EQ(city_->find_owner(alice_), city_->nodes[0]);
+    city_->nodes[0]->kill();
+  }
+
+  [[nodiscard]] std::vector<ObjectId> list_containers() const {
+    std::vector<ObjectId> ids;
+    for (const proto::Object& object : world_.objects()) {
+      if (object.data().kind() == proto::KIND_CONTAINER) ids.push_back(ObjectId{object.id()});
+    }
+    return ids;
   }
 
   static void start_long_call(SimulatedHost& host, Duration duration) {
@@ -190,6 +215,40 @@ TEST_F(LongWorkTest, NewLeaderDoesNotRepeatThePlayersOfAnIncompleteGrant) {
   EXPECT_LT(measure_payment(), 5s);
   EXPECT_EQ(count_new_sessions(), 0U);
   EXPECT_EQ(city_->get_object(bob_).data->balance(), 1'002);
+}
+
+// The node needs over 10 s for the handoffs of its join.
+TEST_F(LongWorkTest, PlayersOfATakeoverDoNotWaitForEarlierHandoffs) {
+  start_takeover_behind_handoffs();
+  for (int payment_count = 0; payment_count < 3; ++payment_count) EXPECT_LT(measure_payment(), 5s);
+}
+
+TEST_F(LongWorkTest, NewLeaderRepeatsExactlyTheUnsentGroupsOfSeveralRecords) {
+  start_takeover_behind_handoffs();
+  for (int leader_change_count = 0; leader_change_count < 2; ++leader_change_count) {
+    EXPECT_LT(measure_payment(), 5s);
+    SimulatedHost& leader = *city_->find_leader()->host;
+    leader.kill();
+    EXPECT_LT(measure_payment(), 5s);
+    leader.restart();
+  }
+  limit_node_downlinks(1e9);
+  EXPECT_EQ(count_new_sessions(), 1U);
+  EXPECT_EQ(city_->get_object(bob_).data->balance(), 1'004);
+  for (const ObjectId id : list_containers()) measure_action(make_read_action(id));
+}
+
+// The successor needs about 8 s for its grant.
+TEST_F(LongWorkTest, ActionDoesNotWaitForTheGrantsAheadOfItsTarget) {
+  enlarge_containers(16'000);
+  set_script(read_script);
+  start_city({.node_count = 2});
+  std::vector<ObjectId> ids = list_containers();
+  std::erase_if(ids,
+                [&](ObjectId id) { return city_->find_owner(id) != city_->find_owner(alice_); });
+  limit_node_downlinks(250'000);
+  city_->find_owner(alice_)->kill();
+  EXPECT_LT(measure_action(make_read_action(std::ranges::max(ids))), 5s);
 }
 
 TEST_F(LongWorkTest, OneNodeOnASlowLinkIsReplacedWithinFiveSecondsEachTimeItJoins) {

@@ -306,6 +306,7 @@ void TargetResolver::resolve_query(const proto::TargetQuery& query, const Object
   }
   waker_.wake_if_dormant(target);
   if (authority_.find_open_session(target.session) == nullptr) return report_lack_of_nodes(query);
+  sessions_.prioritize_grant(target);
   if (const auto order = order_colocation(*authority_.get_metadata().definition, request,
                                           query.actor(), describe_party(target))) {
     if (request.pulls_target() && order->message().handoff_order().borrower() != 0 &&

@@ -13,10 +13,22 @@ void GrantQueue::add_roots(std::vector<ObjectId> roots, LogIndex index,
 }
 
 void GrantQueue::add_grant(PendingGrant grant) {
+  grant.unsent_roots.reserve(grant.roots.size());
   visit_prefetched(store_, grant.roots, PrefetchDepth::object, [&](ObjectId id) {
-    if (is_online_player(store_.get(id))) grant.players.push_back(id);
+    grant.unsent_roots.insert(id);
+    if (is_online_player(store_.get(id))) players_.emplace(grant.index, id);
   });
   grants_.push_back(std::move(grant));
+}
+
+std::deque<GrantQueue::PendingGrant>::iterator GrantQueue::find_grant(LogIndex index) {
+  return std::ranges::lower_bound(grants_, index, {}, &PendingGrant::index);
+}
+
+void GrantQueue::prioritize_root(const Object& root) {
+  const auto grant = find_grant(root.grant_index);
+  if (grant != grants_.end() && grant->unsent_roots.contains(root.id))
+    targets_.emplace(grant->index, root.id);
 }
 
 void GrantQueue::add_missing_roots(const proto::Attach& attach, const RecentGrants& recent_grants,
@@ -24,13 +36,15 @@ void GrantQueue::add_missing_roots(const proto::Attach& attach, const RecentGran
   const std::pair last_position{
       LogIndex{attach.last_grant_index()},
       ObjectId{attach.last_grant_root() == 0 ? UINT64_MAX : attach.last_grant_root()}};
-  const HashSet<std::uint64_t> higher_roots(attach.higher_grant_roots().begin(),
-                                            attach.higher_grant_roots().end());
+  std::set<RecentGrants::Position> adopted_positions;
+  for (int offset = 0; offset + 1 < attach.higher_grant_roots_size(); offset += 2) {
+    adopted_positions.emplace(LogIndex{attach.higher_grant_roots(offset)},
+                              ObjectId{attach.higher_grant_roots(offset + 1)});
+  }
   std::vector<RecentGrants::Position> positions =
       recent_grants.collect_roots_after(SessionId{attach.session()}, last_position);
   std::erase_if(positions, [&](const RecentGrants::Position& position) {
-    return position.first == last_position.first &&
-           higher_roots.contains(to_number(position.second));
+    return adopted_positions.contains(position);
   });
   // A Grant has one coverage, so only the records without one share a Grant.
   const auto find_last_coverage = [&] {
@@ -53,14 +67,18 @@ void GrantQueue::add_missing_roots(const proto::Attach& attach, const RecentGran
 
 std::string GrantQueue::take_chunk(GrantWindow& window, Instant now) {
   if (sent_object_count_ == 0) start_time_ = now;
-  PendingGrant& grant = grants_.front();
+  if (!is_continuation_) group_grant_index_ = get_next_grant_index();
+  PendingGrant& grant = *find_grant(group_grant_index_);
   constexpr std::size_t typical_chunk_root_count = 2'048;
   prefetch_with_data(
       store_, std::span(grant.roots).last(std::min(grant.roots.size(), typical_chunk_root_count)));
   MessageBuilder chunk;
   std::string encoding;
   std::size_t byte_count = 0;
-  const auto has_objects = [&] { return !unsent_ids_.empty() || !grant.roots.empty(); };
+  // A Grant has one coverage, so it has the groups of one PendingGrant.
+  const auto has_objects = [&] {
+    return !unsent_ids_.empty() || (!grant.roots.empty() && get_next_grant_index() == grant.index);
+  };
   const std::size_t max_byte_count = std::min(chunk_byte_count, window.get_size());
   // The node adopts nothing until a chunk ends with a group, so the second half starts none.
   while (has_objects() && byte_count < max_byte_count / (unsent_ids_.empty() ? 2 : 1)) {
@@ -76,17 +94,13 @@ std::string GrantQueue::take_chunk(GrantWindow& window, Instant now) {
   proto::Grant header;
   if (is_continuation_) {
     header.set_is_partial(true);
-  } else if (has_objects()) {
-    header = group_position_;
-    header.set_covered_slot(grant.coverage.covered_slot);
   } else {
-    header.set_index(to_number(grant.index));
+    header = std::exchange(position_, {});
     header.set_covered_slot(grant.coverage.covered_slot);
-    grants_.pop_front();
-    started_roots_ = {};
-    sent_players_ = {};
-  }
-  if (!is_continuation_) {
+    for (; !grants_.empty() && grants_.front().roots.empty(); grants_.pop_front()) {
+      header.set_index(to_number(grants_.front().index));
+      header.clear_last_root();
+    }
     std::ranges::sort(advanced_roots_);
     header.mutable_advanced_roots()->Assign(advanced_roots_.begin(), advanced_roots_.end());
     advanced_roots_.clear();
@@ -103,7 +117,8 @@ std::string GrantQueue::take_chunk(GrantWindow& window, Instant now) {
 Duration GrantQueue::estimate_remaining_time(Instant now) const {
   if (sent_object_count_ == 0) return {};
   double root_count = 0;
-  for (const PendingGrant& grant : grants_) root_count += static_cast<double>(grant.roots.size());
+  for (const PendingGrant& grant : grants_)
+    root_count += static_cast<double>(grant.unsent_roots.size());
   const auto started_count = static_cast<double>(sent_object_count_ + unsent_ids_.size());
   const double object_count = static_cast<double>(unsent_ids_.size()) +
                               root_count * started_count / static_cast<double>(started_root_count_);
@@ -112,28 +127,22 @@ Duration GrantQueue::estimate_remaining_time(Instant now) const {
   return from_seconds(std::min(duration_s, to_seconds(1h)));
 }
 
-// A player's group may overtake others of its record, and then leaves the position unchanged: the
-// node reports it in Attach.higher_grant_roots.
-const Object& GrantQueue::choose_root(PendingGrant& grant) {
-  const Object& lowest = store_.get(grant.roots.back());
-  if (LogIndex{group_position_.index()} == lowest.grant_index) {
-    for (auto& players = grant.players; !players.empty(); players.pop_back()) {
-      if (sent_players_.contains(players.back())) continue;
-      const Object& player = store_.get(players.back());
-      if (player.grant_index != lowest.grant_index) break;
-      return player;
-    }
-  }
-  group_position_.set_index(to_number(lowest.grant_index));
-  group_position_.set_last_root(to_number(lowest.id));
-  return lowest;
+LogIndex GrantQueue::get_next_grant_index() const {
+  return get_urgent_roots().empty() ? grants_.front().index : get_urgent_roots().begin()->first;
 }
 
 void GrantQueue::start_group(PendingGrant& grant) {
-  for (const ObjectId member : store_.collect_group(choose_root(grant))) {
-    if (!grant.players.empty() && is_online_player(store_.get(member)))
-      sent_players_.insert(member);
-    started_roots_.insert(member);
+  const bool is_urgent = !get_urgent_roots().empty();
+  const Object& root =
+      store_.get(is_urgent ? get_urgent_roots().begin()->second : grant.roots.back());
+  if (!is_urgent) {
+    position_.set_index(to_number(root.grant_index));
+    position_.set_last_root(to_number(root.id));
+  }
+  for (const ObjectId member : store_.collect_group(root)) {
+    grant.unsent_roots.erase(member);
+    players_.erase({grant.index, member});
+    targets_.erase({grant.index, member});
     ++started_root_count_;
     if (grant.coverage.advanced_roots.contains(member))
       advanced_roots_.push_back(to_number(member));
@@ -144,9 +153,8 @@ void GrantQueue::start_group(PendingGrant& grant) {
     unsent_ids_.push_back(member);
     std::ranges::copy(store_.collect_contents(member), std::back_inserter(unsent_ids_));
   }
-  while (!grant.roots.empty() && started_roots_.erase(grant.roots.back()) != 0) {
+  while (!grant.roots.empty() && !grant.unsent_roots.contains(grant.roots.back()))
     grant.roots.pop_back();
-  }
 }
 
 }  // namespace nimbara::shard

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "log/peers/message_encoding.h"
 #include "log/pipeline/grant_window.h"
@@ -21,6 +22,8 @@ class GrantQueue {
   // Adds the session's roots that `attach` does not report as adopted. `index` is the applied one.
   void add_missing_roots(const proto::Attach& attach, const RecentGrants& recent_grants,
                          LogIndex index);
+  // Lets the group of `root` overtake all groups but the players', if it is unsent.
+  void prioritize_root(const Object& root);
 
   [[nodiscard]] bool is_empty() const { return grants_.empty(); }
   // Returns the next serialized FromReplica, and records it in `window`. It ends with the object
@@ -33,31 +36,37 @@ class GrantQueue {
   struct PendingGrant {
     LogIndex index{};
     StepTracker::Coverage coverage;
-    std::vector<ObjectId> roots;    // In reverse order of sending.
-    std::vector<ObjectId> players;  // Those of `roots` that are online.
+    std::vector<ObjectId> roots;  // In reverse order of sending. The last one is unsent.
+    // The node may have changed or handed off the others, so the store no longer identifies them.
+    HashSet<ObjectId> unsent_roots;
   };
+  using UrgentRoots = std::set<std::pair<LogIndex, ObjectId>>;  // With their PendingGrant::index.
 
   void add_grant(PendingGrant grant);
-  [[nodiscard]] const Object& choose_root(PendingGrant& grant);
+  // Returns the first grant whose index is at least `index`.
+  [[nodiscard]] std::deque<PendingGrant>::iterator find_grant(LogIndex index);
+  [[nodiscard]] const UrgentRoots& get_urgent_roots() const {
+    return players_.empty() ? targets_ : players_;
+  }
+  [[nodiscard]] LogIndex get_next_grant_index() const;
   void start_group(PendingGrant& grant);
 
   const ObjectStore& store_;
   ObjectEncoder encoder_;
-  std::deque<PendingGrant> grants_;
+  std::deque<PendingGrant> grants_;  // Ascending by index.
+  // Both are unsent. The node reports such a root in Attach.higher_grant_roots.
+  UrgentRoots players_;
+  UrgentRoots targets_;
   Instant start_time_;  // The time of the first chunk.
   std::size_t started_root_count_ = 0;
   std::size_t sent_object_count_ = 0;
   std::deque<ObjectId> unsent_ids_;  // The remainder of the current group.
-  proto::Grant group_position_;      // Its `index` and `last_root`.
+  LogIndex group_grant_index_{};     // Its PendingGrant::index.
   bool is_continuation_ = false;     // The previous chunk ended within it.
-  // Both since the last chunk that was not partial.
+  // All three since the last chunk that was not partial.
+  proto::Grant position_;  // Has only `index` and `last_root`.
   std::vector<std::uint64_t> advanced_roots_;
   std::map<std::uint64_t, std::int64_t> postponements_us_;
-  // Members of started groups that are still among the roots of the first grant. The node may have
-  // changed their links, so the store no longer identifies them.
-  HashSet<ObjectId> started_roots_;
-  // The players of the first grant. They may have left the store since.
-  HashSet<ObjectId> sent_players_;
 };
 
 }  // namespace nimbara::shard

@@ -5,13 +5,14 @@
 #include <algorithm>
 #include <cstdint>
 #include <deque>
+#include <utility>
 
 #include "core/time.h"
 
 namespace nimbara::shard {
 
 // Limits the bytes in transit to what the node has recently received in max_queue_delay plus a
-// round trip.
+// round trip. The limit at most doubles in a round trip.
 class GrantWindow {
  public:
   [[nodiscard]] bool is_full() const { return get_transit_byte_count() >= size_; }
@@ -38,13 +39,15 @@ class GrantWindow {
     if (requests_.empty() || requests_.front().receipt_number != receipt_number) return;
     const ReceiptRequest request = requests_.front();
     requests_.pop_front();
-    received_byte_count_ = receipt_number;
+    const std::size_t confirmed_byte_count =
+        receipt_number - std::exchange(received_byte_count_, receipt_number);
     const double factor = to_seconds(max_queue_delay + round_trip) /
                           to_seconds(std::max<Duration>(now - request.send_time, 1ms));
     const auto size =
         static_cast<std::size_t>(factor * static_cast<double>(request.transit_byte_count));
-    size_ = std::clamp(size, min_size, max_size);
-    is_slow_ = size_ < min_fast_size;
+    // A shaped link passes a burst at once, so one receipt may overstate its rate without bound.
+    size_ = std::clamp(std::min(size, size_ + confirmed_byte_count), min_size, max_size);
+    is_slow_ = size < min_fast_size;
   }
 
  private:

@@ -85,6 +85,11 @@ void SessionTable::handle_grant_receipt(SessionId session, std::uint64_t receipt
     window->second.record_receipt(receipt_number, round_trip, environment_.get_time());
 }
 
+void SessionTable::prioritize_grant(const Object& root) {
+  const auto queue = grant_queues_.find(root.session);
+  if (queue != grant_queues_.end()) queue->second.prioritize_root(root);
+}
+
 Instant SessionTable::poll(Instant now) {
   for (auto entry = grant_queues_.begin(); entry != grant_queues_.end();) {
     send_grants((entry++)->first);

@@ -27,6 +27,8 @@ class SessionTable {
   void handle_disconnect(ConnectionId connection);
   void handle_applied(const proto::Record& record, const ApplyResult& result);
   void handle_grant_receipt(SessionId session, std::uint64_t receipt_number, Duration round_trip);
+  // Does nothing unless `root` has yet to be sent to its owner.
+  void prioritize_grant(const Object& root);
   // Continues the grants that did not fit their connections' queues.
   [[nodiscard]] Instant poll(Instant now);
 

@@ -1,6 +1,7 @@
 // Joins the chunks of grants, and remembers from where a new leader must continue them.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "objects/object.h"
@@ -19,11 +20,14 @@ class GrantReceiver {
   }
   // Returns whether more objects of the latest grant follow.
   [[nodiscard]] bool is_incomplete() const { return is_incomplete_; }
-  void write_position(proto::Attach& attach) const { attach.MergeFrom(position_); }
+  void write_position(proto::Attach& attach) const;
 
  private:
   std::vector<Object> objects_;
-  proto::Attach position_;
+  // As in Attach.
+  LogIndex last_index_{};
+  ObjectId last_root_{};
+  std::set<std::pair<LogIndex, ObjectId>> higher_positions_;
   bool is_incomplete_ = false;
 };
 

@@ -1,6 +1,7 @@
 // Four nodes share 12 MB of objects, and two of them receive 800 kB/s from the log. A fast one is killed. The leader gives
 // its objects to a slow node, replaces that after 2 s, and gives them to the other slow node, and so on, although the fast
 // node is the reason for each replacement. Actions on those objects wait for over 30 s. --control gives both 8 MB/s.
+// Needs an idle machine.
 // Takes about 45 s.
 import { once } from "node:events";
 import net from "node:net";
@@ -85,6 +86,6 @@ const maxWaitsMs = await Promise.all(players.map(async (player, index) => {
 }));
 console.log(cluster.readLog(await cluster.findLeaderName()).split("\n").filter((line) => /takeover/.test(line)).slice(-10).join("\n"));
 console.log(JSON.stringify({ maxWaitsMs, codeCounts, timeoutCount: countTimeouts() - earlierTimeoutCount }));
-// The loop had 28 takeovers or more, and waits of over 30 s. A wait of over 5 s behind a slow grant is a known issue.
+// The loop had 28 takeovers or more, and waits of over 30 s.
 expectAtMost("the number of takeovers of running nodes", countTimeouts() - earlierTimeoutCount, 10);
-expectAtMost("the longest wait for a result in ms", Math.max(...maxWaitsMs), 15_000);
+expectAtMost("the longest wait for a result in ms", Math.max(...maxWaitsMs), 5000);

@@ -1,6 +1,8 @@
 // Two nodes that receive 120 kB/s from the log join a node with one player and 6 MB of objects, which is killed 2 s later. The
 // player's grant waits behind the handoffs that those nodes have yet to receive, and its input for over 5 s. --control has 20 MB/s.
-import { Cluster, IS_CONTROL, callAction, expectAtMost, sleep, startThrottlingProxy, waitUntil } from "../../harness/index.js";
+// --small has 2 MB of objects.
+// Variants: --small
+import { Cluster, IS_CONTROL, callAction, expectAtMost, hasOption, sleep, startThrottlingProxy, waitUntil } from "../../harness/index.js";
 import { countLogLines, trackInputDelay } from "../../harness/measurements.js";
 
 const cluster = await Cluster.start({ tables: '[types.sign]\nkind = "prop"\nfields.text = { type = "text" }', script: `
@@ -12,7 +14,7 @@ nimbara.define_action("create_signs", function()
   end
 end)` });
 const player = await cluster.connectClient("player");
-for (let index = 0; index < 60; ++index) await callAction(player, "create_signs");
+for (let index = 0; index < (hasOption("--small") ? 20 : 60); ++index) await callAction(player, "create_signs");
 for (const name of ["node-1", "node-2"]) {
   const commandLine = ["simulate", "--name", name, "--shard", 0, ...cluster.getAccessOptions(0, "simulation")];
   for (const address of cluster.replicas) {
