@@ -32,9 +32,19 @@ can carry the load, and the pool replaces at most two nodes per district.
 
 **Fix.** The areas also move if at least half of the nodes remain, so the load of each at most doubles.
 
-**Still open.** If most nodes are cut off, all of them may be, and the areas would pile up on the last one without any
-gain. Exchanging only the border areas needs a constraint per area and node in the planner, which was not attempted.
-
-**Tests.** `LosesItsAreasAlthoughTheOtherNodeLacksCapacity`, and `KnownDefectIsolatedMajorityKeepsItsAreasWithoutCapacity`.
+**Tests.** `LosesItsAreasAlthoughTheOtherNodeLacksCapacity`.
 
 **Cost.** The district's clock may slow until the pool sends a node.
+
+## So did an isolated majority
+
+**Cause.** The coordinator could only move all areas of the isolated nodes. They would have piled up on the last nodes, which may be cut off too.
+
+**Fix.** In that case it cuts the 192 m along each border from their areas, and moves only those strips. The planner has no constraint per area and node, so
+it only places nodes without an area while this lasts. A border that a takeover gives to an isolated node moves on in the next round.
+
+**Rejected, by reasoning.** Correcting the ordinary plan afterwards: the overloaded owner of the strips would halve one in every round, and get both halves back.
+
+**Tests.** `IsolatedMajorityTest`, with 3, 4 and 9 model nodes. Two of its three cases failed before; the third checks a cut of all nodes.
+
+**Cost.** The borders' clock may slow. Crowds are not split, and slow or overloaded nodes not relieved, until half of the nodes are connected or all are cut off.

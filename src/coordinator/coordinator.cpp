@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "coordinator/balancing.h"
+#include "coordinator/border_planner.h"
 #include "coordinator/overload.h"
 #include "protocol/codec/conversions.h"
 #include "protocol/codec/districts.h"
@@ -182,8 +184,8 @@ Coordinator::Roster Coordinator::make_roster() const {
   return roster;
 }
 
-// A stalled border is worse than a clock at half its rate. So an isolated node serves on only if
-// fewer than half of the nodes would remain, and its areas would overload them.
+// A stalled border is worse than a clock at half its rate. So an isolated node keeps its inner
+// areas only if fewer than half of the nodes would remain, and its areas would overload them.
 void Coordinator::exclude_isolated_nodes(Roster& roster) const {
   const std::set<SessionId>& isolated = get_isolated_sessions();
   // Nodes with equal links report a common fault, and its end, at slightly different times.
@@ -204,7 +206,13 @@ void Coordinator::exclude_isolated_nodes(Roster& roster) const {
   };
   const auto remaining_count = std::ranges::count_if(
       roster.receivers, [&](SessionId session) { return !isolated.contains(session); });
-  if (!has_capacity(remaining_count)) return;
+  if (!has_capacity(remaining_count)) {
+    if (connected_count == 0) return;
+    for (const SessionId session : roster.receivers) {
+      if (isolated.contains(session)) roster.isolated.insert(session);
+    }
+    return;
+  }
   for (const SessionId session : isolated) {
     // A recent report of another node postpones a departure, but does not reverse one.
     if (owners.contains(session) && !has_capacity(connected_count)) continue;
@@ -278,12 +286,31 @@ std::optional<proto::Record> Coordinator::plan_changes(const Roster& roster, Ins
     return !layout.get_nodes().contains(leaf.session);
   });
   if (has_unknown_owner || is_join_in_progress(now)) return std::nullopt;
+  if (!roster.isolated.empty()) return plan_border_changes(roster, layout);
   for (const SessionId session : evacuate_slow_nodes(layout))
     slow_nodes_.record_evacuation(session);
   planner_.place_new_nodes(layout);
   planner_.improve_layout(layout, now);
   if (!layout.has_changed()) return std::nullopt;
   return make_record(layout.make_map(map), std::nullopt);
+}
+
+// Any other change could return a border to an isolated node.
+std::optional<proto::Record> Coordinator::plan_border_changes(const Roster& roster,
+                                                              Layout& layout) const {
+  const ShardMetadata& metadata = authority_.get_metadata();
+  const Rectangle district = get_own_area(*metadata.definition);
+  const auto count_empty_nodes = [&] {
+    return std::ranges::count(std::views::values(layout.get_nodes()), 0U, &Node::leaf_count);
+  };
+  vacate_borders(layout, district, roster.isolated);
+  if (!layout.has_changed()) {
+    const auto empty_node_count = count_empty_nodes();
+    planner_.place_new_nodes(layout);
+    vacate_borders(layout, district, roster.isolated);
+    if (count_empty_nodes() >= empty_node_count) return std::nullopt;
+  }
+  return make_record(layout.make_map(metadata.map), std::nullopt);
 }
 
 bool Coordinator::is_join_in_progress(Instant now) const {

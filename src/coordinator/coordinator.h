@@ -49,6 +49,7 @@ class Coordinator {
   struct Roster {
     std::vector<SessionId> receivers;  // Live; draining only if all live nodes are.
     HashSet<SessionId> departing;      // Closed, failed, draining or isolated.
+    std::set<SessionId> isolated;      // Receivers that leave only the borders. Never all.
     bool has_unconfirmed = false;      // A session has not sent this leader a heartbeat yet.
   };
   struct PartitionAge {
@@ -64,6 +65,8 @@ class Coordinator {
                                                           std::optional<proto::Takeover> takeover,
                                                           Instant now);
   [[nodiscard]] std::optional<proto::Record> plan_changes(const Roster& roster, Instant now);
+  [[nodiscard]] std::optional<proto::Record> plan_border_changes(const Roster& roster,
+                                                                 Layout& layout) const;
   [[nodiscard]] bool is_join_in_progress(Instant now) const;
 
   [[nodiscard]] Layout make_layout(const Roster& roster, Instant now,

@@ -16,6 +16,16 @@ void add_fence(const Object& object, proto::Fence& fence) {
 
 }  // namespace
 
+void CoordinatorTest::add_eastern_district() {
+  const auto [west, east] = split_rectangle(whole_area, {Axis::x, to_quanta(4'000)});
+  for (const Rectangle& area : {west, east}) {
+    proto::District& district = *world_.mutable_definition()->add_districts();
+    district.set_shard(world_.definition().districts_size() - 1);
+    *district.mutable_area() = to_proto(area);
+    district.add_replica_addresses("replica:" + std::to_string(district.shard()));
+  }
+}
+
 std::vector<ObjectId> CoordinatorTest::add_objects(ObjectType type, int count, Square square) {
   std::vector<ObjectId> ids;
   for (int index = 0; index < count; ++index) {

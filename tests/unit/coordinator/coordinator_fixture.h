@@ -29,6 +29,8 @@ class CoordinatorTest : public testing::Test {
     double half_side_m = 2'000;
   };
 
+  // Before start_world. The neighbour's district starts at x = 4,000 m.
+  void add_eastern_district();
   std::vector<ObjectId> add_objects(ObjectType type, int count, Square square);
   void link_in_chain(const std::vector<ObjectId>& ids);
   // Creates the world, joins `node_count` nodes and runs until they own it.
