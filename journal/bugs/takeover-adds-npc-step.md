@@ -22,5 +22,11 @@
   had to skip; such a root now omits its next step.
 - **A gain of 6 steps** was seen once, at a load of 4 per CPU. The first guess was the new receipts of grants, but this world's grants are too
   small for one. In the script's empty world, the joining nodes had cut partitions of 4 m around the player, so each measurement pulled the two NPCs
-  across a border one by one, and a group in transit for over four slots loses those steps. That cause was inferred, not reproduced. Distant containers now keep
-  the NPCs in the player's partition (40 of 40 takeovers), which is the one that fails.
+  across a border one by one, and a group in transit for over four slots loses those steps. At first only the script's workload was changed.
+- **That loss is confirmed.** With a commit of 330 ms, an NPC of `LongTransitTest` lost exactly 6 steps, and with 260 to 2,000 ms it lost 5 to 8. Whether the one run had this
+  cause is unknown. A takeover doesn't make up for its outage, so the lead also changes if a fault finds the two NPCs on different nodes.
+- **Fix.** A group makes up for 5 s in transit, the limit of a failover. Taking every slot would give it more steps than a stalled or dilated destination took, so
+  `StepScheduler` keeps its skipped slots. The catch-up ends at the district's eviction margin. A group that has waited for doors keeps the limit of four slots, or
+  it would leap across the border.
+- **Tests.** `LongTransitTest`, whose four cases failed before. The scripts have their first workload again, and passed 500 takeovers at a load of 3 per CPU.
+- **Cost.** Up to 100 small batches for each late part of a grant. No steps are made up for after more than 5 s, as after the outage of a district.

@@ -24,12 +24,38 @@ void StepScheduler::follow_clock(Slot current_slot) {
   if (to_number(covered_slot_) <= to_number(current_slot) + max_clock_skew_slot_count) return;
   covered_slot_ = current_slot;
   recent_slots_.clear();
+  skipped_intervals_.clear();
 }
 
 void StepScheduler::prepare_first_step(Instant now, Slot covered_slot) {
   if (covered_slot == Slot{} || !recent_slots_.empty() || is_step_running()) return;
   if (covered_slot < covered_slot_) covered_slot_ = Slot{to_number(covered_slot_) - 1};
   earliest_step_time_ = now + move_resend_delay;
+}
+
+bool StepScheduler::can_catch_up(Slot covered_slot) const {
+  return covered_slot != Slot{} && to_number(covered_slot) + max_catch_up_slot_count +
+                                           max_transit_duration / step_duration_ >=
+                                       to_number(covered_slot_);
+}
+
+bool StepScheduler::can_catch_up_suspension(Slot covered_slot, Duration round_trip) const {
+  constexpr int round_trip_count = 4;
+  constexpr Duration max_load_duration = 1s;
+  const Duration load_duration = std::min(round_trip_count * round_trip, max_load_duration);
+  return to_number(covered_slot) + max_catch_up_slot_count + load_duration / step_duration_ >=
+         to_number(covered_slot_);
+}
+
+std::vector<Slot> StepScheduler::list_stepped_slots(Slot covered_slot) const {
+  std::vector<Slot> slots;
+  for (Slot slot = covered_slot; slot < covered_slot_;) {
+    slot = get_successor(slot);
+    const auto interval =
+        std::ranges::upper_bound(skipped_intervals_, slot, {}, &std::pair<Slot, Slot>::second);
+    if (interval == skipped_intervals_.end() || slot <= interval->first) slots.push_back(slot);
+  }
+  return slots;
 }
 
 void StepScheduler::start_step(Instant now, Duration script_cost) {
@@ -68,6 +94,7 @@ bool StepScheduler::finish_step(Instant now, Slot current_slot, bool is_throttle
   const bool has_stalled =
       !is_overloaded &&
       to_number(current_slot) > to_number(covered_slot_) + 1 + max_catch_up_slot_count;
+  const Slot previous_slot = covered_slot_;
   if (has_stalled) discount_stall(to_number(current_slot) - to_number(covered_slot_));
   covered_slot_ =
       std::max(has_stalled || is_throttled ? current_slot : Slot{}, get_successor(covered_slot_));
@@ -75,6 +102,10 @@ bool StepScheduler::finish_step(Instant now, Slot current_slot, bool is_throttle
     // The current slot stays due, so the next step starts at once, but no older one is owed.
     covered_slot_ = Slot{to_number(current_slot) - 1};
   }
+  if (covered_slot_ > get_successor(previous_slot))
+    skipped_intervals_.emplace_back(previous_slot, covered_slot_);
+  while (!skipped_intervals_.empty() && !can_catch_up(skipped_intervals_.front().second))
+    skipped_intervals_.pop_front();
   if (recent_slots_.size() > clock_rate_step_count) recent_slots_.pop_front();
   recent_slots_.push_back(covered_slot_);
   is_shedding_ = remaining_script_cost_ > Duration{};

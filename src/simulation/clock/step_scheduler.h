@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <optional>
+#include <vector>
 
 #include "core/ids.h"
 #include "core/time.h"
@@ -13,8 +14,10 @@ namespace nimbara::simulation {
 inline constexpr std::uint32_t max_unsaved_step_count = 8;
 // A clock rate of 11%, which leaves slack above the promised 10%.
 inline constexpr int max_slot_count_per_step = 9;
-// A partition or an adopted group makes up for at most this many missed slots.
+// A stalled partition makes up for at most this many missed slots.
 inline constexpr std::uint64_t max_catch_up_slot_count = 4;
+// A group that was in transit for longer than a failover may take has waited for an outage.
+inline constexpr Duration max_transit_duration = 5s;
 // The distance in slots by which the clocks of two processes may disagree.
 inline constexpr std::uint64_t max_clock_skew_slot_count = 2;
 // A smoothed cost moves by this fraction of its difference to each new sample.
@@ -32,6 +35,12 @@ class StepScheduler {
   // For the first groups of a new partition, whose steps end at `covered_slot`. The first step
   // waits for their resent moves, and is that of the current slot if they lack it.
   void prepare_first_step(Instant now, Slot covered_slot);
+  // Returns whether a group whose steps end at `covered_slot` makes up for its time in transit.
+  [[nodiscard]] bool can_catch_up(Slot covered_slot) const;
+  // The same for its wait for doors. `round_trip` is that to the log.
+  [[nodiscard]] bool can_catch_up_suspension(Slot covered_slot, Duration round_trip) const;
+  // Returns the covered slots after `covered_slot` that were not skipped. Requires can_catch_up.
+  [[nodiscard]] std::vector<Slot> list_stepped_slots(Slot covered_slot) const;
   [[nodiscard]] Instant get_earliest_step_time() const { return earliest_step_time_; }
 
   [[nodiscard]] bool is_step_running() const { return start_time_.has_value(); }
@@ -66,6 +75,8 @@ class StepScheduler {
   Duration step_duration_;
   Slot covered_slot_;
   std::deque<Slot> recent_slots_;  // The slots of the latest steps.
+  // The skipped slots of the last max_transit_duration, as open intervals.
+  std::deque<std::pair<Slot, Slot>> skipped_intervals_;
   std::optional<Instant> start_time_;
   Instant earliest_step_time_;
   Instant last_finish_time_;

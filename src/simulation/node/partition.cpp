@@ -80,9 +80,10 @@ void Partition::adopt_objects(std::vector<Object> objects, const proto::Grant& g
   const Slot latest_slot{to_number(context_.get_current_slot()) + max_clock_skew_slot_count};
   const Slot skipped_slot =
       covered_slot > scheduler_.get_covered_slot() ? std::min(covered_slot, latest_slot) : Slot{};
-  const Slot advanced_slot = std::min(
-      get_successor(can_catch_up(covered_slot) ? covered_slot : scheduler_.get_covered_slot()),
-      latest_slot);
+  const Slot advanced_slot =
+      std::min(get_successor(scheduler_.can_catch_up(covered_slot) ? covered_slot
+                                                                   : scheduler_.get_covered_slot()),
+               latest_slot);
   std::vector<ObjectId> root_ids;
   for (Object& object : objects) {
     if (object.is_root()) root_ids.push_back(object.id);
@@ -179,7 +180,10 @@ Instant Partition::poll() {
   const auto regressed_slot_count = static_cast<std::int64_t>(
       to_number(previous_slot) - to_number(scheduler_.get_covered_slot()));
   scripts_.get_timers().follow_clock(context_.step_duration * regressed_slot_count);
-  for (const auto& [slot, root_ids] : movement_.take_resumed_roots()) catch_up(root_ids, slot);
+  for (const auto& [slot, root_ids] : movement_.take_resumed_roots()) {
+    if (scheduler_.can_catch_up_suspension(slot, context_.clock.get_round_trip()))
+      catch_up(root_ids, slot);
+  }
   if (can_start_step() && get_next_step_slot() <= current_slot &&
       now >= scheduler_.get_earliest_step_time()) {
     scheduler_.start_step(now, script_costs_.get_total_cost());
@@ -281,21 +285,9 @@ void Partition::refresh_scripts(const Object& root, CreationGate::Cause cause) {
   dormancy_.refresh_root(root);
 }
 
-bool Partition::can_catch_up(Slot covered_slot) const {
-  // A handoff to another shard needs two commits, and three messages between the servers.
-  constexpr int transit_round_trip_count = 4;
-  constexpr Duration max_transit_duration = 1s;
-  const Duration transit_duration =
-      std::min(transit_round_trip_count * context_.clock.get_round_trip(), max_transit_duration);
-  return covered_slot != Slot{} && to_number(covered_slot) + max_catch_up_slot_count +
-                                           transit_duration / context_.step_duration >=
-                                       to_number(scheduler_.get_covered_slot());
-}
-
 // Takes the steps that this partition took while the roots were in transit.
 void Partition::catch_up(std::span<const ObjectId> root_ids, Slot covered_slot) {
-  if (!can_catch_up(covered_slot)) return;
-  const Slot last_slot = scheduler_.get_covered_slot();
+  if (!scheduler_.can_catch_up(covered_slot)) return;
   std::set<ObjectId> members;
   for (const ObjectId id : root_ids) {
     if (!members.contains(id))
@@ -303,8 +295,12 @@ void Partition::catch_up(std::span<const ObjectId> root_ids, Slot covered_slot) 
                         std::inserter(members, members.end()));
   }
   const std::vector<ObjectId> member_ids(members.begin(), members.end());
-  for (Slot slot = covered_slot; slot < last_slot;) {
-    slot = get_successor(slot);
+  for (const Slot slot : scheduler_.list_stepped_slots(covered_slot)) {
+    // A visible object must stay near its shard's district.
+    if (std::ranges::any_of(member_ids,
+                            [&](ObjectId id) { return planner_.is_distant(store_.get(id)); })) {
+      break;
+    }
     scripts_.get_presence().record_zone_changes(member_ids);
     movement_.step_roots(root_ids, slot);
     const proto::Batch& batch = writer_.get_batch();

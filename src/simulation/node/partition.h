@@ -55,7 +55,6 @@ class Partition {
   void retry_handlers();
   void refresh_changed_roots();
   void refresh_scripts(const Object& root, CreationGate::Cause cause = CreationGate::Cause::change);
-  [[nodiscard]] bool can_catch_up(Slot covered_slot) const;
   void catch_up(std::span<const ObjectId> root_ids, Slot covered_slot);
   [[nodiscard]] bool can_start_step();
   [[nodiscard]] Slot get_next_step_slot() const;

@@ -77,6 +77,24 @@ TEST_F(OwnershipTest, SlowHandoffLosesNoStep) {
   EXPECT_EQ(get_x_m(crossing) - get_x_m(reference), 399.5);
 }
 
+// The parameter is the commit delay in ms. From 400 ms on, both partitions skip slots as well.
+class LongTransitTest : public OwnershipTest, public testing::WithParamInterface<int> {};
+
+TEST_P(LongTransitTest, GroupTakesTheStepsOfItsDestination) {
+  const ObjectId reference = add_eastbound_npc(600);
+  const ObjectId crossing = add_eastbound_npc(500 - 0.5);
+  start_cluster();
+  ASSERT_TRUE(cluster_.run_until([&] { return get_x_m(crossing) == 515.5; }, 3s));
+  get_leader().commit_delay = 1ms * GetParam();
+  ASSERT_TRUE(
+      cluster_.run_until([&] { return get_object(crossing).partition == east_partition; }, 3s));
+  get_leader().commit_delay = 2ms;
+  cluster_.run_for(2'025ms - leader_host_.get_time().time_since_epoch() % 50ms);
+  EXPECT_EQ(get_x_m(reference) - get_x_m(crossing), 100.5);
+}
+
+INSTANTIATE_TEST_SUITE_P(, LongTransitTest, testing::Values(260, 330, 600, 2'000));
+
 TEST_F(OwnershipTest, HandoffToALaggingPartitionGainsNoStep) {
   const ObjectId reference = add_eastbound_npc(100);
   const ObjectId crossing = add_eastbound_npc(500 - 0.5);
