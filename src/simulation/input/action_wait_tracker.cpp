@@ -48,10 +48,16 @@ void ActionWaitTracker::record_operation(ObjectId actor, std::uint64_t sequence)
 }
 
 void ActionWaitTracker::record_unreachable_target(ObjectId target) {
+  if (waits_.empty()) return report_series_.clear();
+  const Instant now = context_.environment.get_time();
+  ReportSeries& series = report_series_[target];
+  if (now >= series.end_time) series.start_time = now;
+  series.end_time = now + unreachable_target_timeout;
+  if (now - series.start_time < unreachable_target_timeout) return;
   for (const auto& [actor, sequence] : operation_sequences_) {
     Wait* wait = find_blocking_wait(actor);
     if (wait != nullptr && get_dependency_(actor).target == target)
-      wait->unreachable_end_time = context_.environment.get_time() + unreachable_report_lifetime;
+      wait->unreachable_end_time = now + unreachable_report_lifetime;
   }
 }
 
@@ -72,6 +78,7 @@ std::vector<ObjectId> ActionWaitTracker::poll() {
   if (waits_.empty() || context_.environment.get_time() < poll_time_) return actors;
   const Instant now = context_.environment.get_time();
   poll_time_ = now + poll_interval;
+  std::erase_if(report_series_, [&](const auto& entry) { return now >= entry.second.end_time; });
   for (const auto& [actor, waits] : waits_) {
     if (Wait* wait = find_blocking_wait(actor)) {
       wait->read_start_time =

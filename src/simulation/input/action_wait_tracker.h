@@ -56,6 +56,11 @@ class ActionWaitTracker {
     Instant read_start_time = Instant::max();  // Only of an action that blocks an operation.
     Instant unreachable_end_time;              // Likewise; the expiry of the latest report.
   };
+  // Reports of one target as unreachable, without a long gap.
+  struct ReportSeries {
+    Instant start_time;
+    Instant end_time;
+  };
 
   [[nodiscard]] std::uint64_t get_next_sequence(ObjectId actor) const;
   [[nodiscard]] Wait* find_next_wait(ObjectId actor);
@@ -68,6 +73,7 @@ class ActionWaitTracker {
   GetDependency get_dependency_;
   std::map<ObjectId, std::map<std::uint64_t, Wait>> waits_;  // By actor and sequence.
   std::map<ObjectId, std::uint64_t> operation_sequences_;    // The highest of each actor.
+  std::map<ObjectId, ReportSeries> report_series_;           // By target.
   Instant poll_time_;
 };
 
