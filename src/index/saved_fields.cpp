@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "core/containers.h"
 #include "protocol/codec/field_values.h"
 
 namespace nimbara {
@@ -33,6 +34,34 @@ std::string_view find_field(std::string_view message, int field_number) {
   return take_next_field(message, field_number).value_or("");
 }
 
+// Calls `visit` with the name and the bytes of each proto::Field, until it returns false. The first
+// valid value of a name counts.
+template <typename Visitor>
+void visit_saved_fields(const proto::ObjectData& data, Visitor visit) {
+  // The owner of a woken object adopts the undeclared values that an edit has declared since.
+  const std::pair<std::string_view, int> lists[] = {
+      {data.server_state(), proto::ServerState::kFieldsFieldNumber},
+      {data.controller_state(), proto::ControllerState::kFieldsFieldNumber},
+      {data.public_state(), proto::PublicState::kFieldsFieldNumber},
+      {data.server_state(), proto::ServerState::kUndeclaredFieldsFieldNumber}};
+  for (auto [section, field_number] : lists) {
+    while (const std::optional<std::string_view> saved = take_next_field(section, field_number)) {
+      if (!visit(find_field(*saved, proto::Field::kNameFieldNumber), *saved)) return;
+    }
+  }
+}
+
+std::optional<proto::Value> parse_value(std::string_view saved,
+                                        const proto::FieldDefinition& field) {
+  const std::string_view bytes = find_field(saved, proto::Field::kValueFieldNumber);
+  proto::Value value;
+  if (!value.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
+      !convert_to_field_type(field, value)) {
+    return std::nullopt;
+  }
+  return value;
+}
+
 }  // namespace
 
 std::string_view read_type_name(const proto::ObjectData& data) {
@@ -56,24 +85,32 @@ bool read_is_initialized(const proto::ObjectData& data) {
 }
 
 proto::Value read_saved_field(const proto::ObjectData& data, const proto::FieldDefinition& field) {
-  // The owner of a woken object adopts the undeclared values that an edit has declared since.
-  const std::pair<std::string_view, int> lists[] = {
-      {data.server_state(), proto::ServerState::kFieldsFieldNumber},
-      {data.controller_state(), proto::ControllerState::kFieldsFieldNumber},
-      {data.public_state(), proto::PublicState::kFieldsFieldNumber},
-      {data.server_state(), proto::ServerState::kUndeclaredFieldsFieldNumber}};
-  proto::Value value;
-  for (auto [section, field_number] : lists) {
-    while (const std::optional<std::string_view> saved = take_next_field(section, field_number)) {
-      if (find_field(*saved, proto::Field::kNameFieldNumber) != field.name()) continue;
-      const std::string_view bytes = find_field(*saved, proto::Field::kValueFieldNumber);
-      if (value.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
-          convert_to_field_type(field, value)) {
-        return value;
-      }
+  std::optional<proto::Value> value;
+  visit_saved_fields(data, [&](std::string_view name, std::string_view saved) {
+    if (name == field.name()) value = parse_value(saved, field);
+    return !value;
+  });
+  return value ? std::move(*value) : get_implicit_value(field);
+}
+
+std::vector<proto::Value> read_saved_fields(const proto::ObjectData& data,
+                                            const proto::TypeDefinition& type) {
+  HashMap<std::string_view, int> missing_indexes;
+  for (int index = 0; index < type.fields_size(); ++index)
+    missing_indexes.emplace(type.fields(index).name(), index);
+  std::vector<proto::Value> values(type.fields_size());
+  visit_saved_fields(data, [&](std::string_view name, std::string_view saved) {
+    const auto entry = missing_indexes.find(name);
+    if (entry == missing_indexes.end()) return true;
+    if (std::optional<proto::Value> value = parse_value(saved, type.fields(entry->second))) {
+      values[entry->second] = std::move(*value);
+      missing_indexes.erase(entry);
     }
-  }
-  return get_implicit_value(field);
+    return !missing_indexes.empty();
+  });
+  for (const auto& [name, index] : missing_indexes)
+    values[index] = get_implicit_value(type.fields(index));
+  return values;
 }
 
 }  // namespace nimbara

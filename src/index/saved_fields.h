@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string_view>
+#include <vector>
 
 #include "protocol/content.pb.h"
 
@@ -18,5 +19,8 @@ namespace nimbara {
 // Returns the value that a script reads once the object is awake, unless it needs a migration.
 [[nodiscard]] proto::Value read_saved_field(const proto::ObjectData& data,
                                             const proto::FieldDefinition& field);
+// Likewise for each field of `type`, in one pass.
+[[nodiscard]] std::vector<proto::Value> read_saved_fields(const proto::ObjectData& data,
+                                                          const proto::TypeDefinition& type);
 
 }  // namespace nimbara

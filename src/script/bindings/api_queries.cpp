@@ -146,8 +146,8 @@ proto::IndexPage fetch_page(lua_State* state, Invocation& invocation,
 void push_entry(lua_State* state, const game::Content& content, const proto::Object& object) {
   const proto::ObjectData& data = object.data();
   const proto::TypeDefinition* type = content.find_type(read_type_name(data));
-  const auto& fields =
-      (type != nullptr ? *type : proto::TypeDefinition::default_instance()).fields();
+  if (type == nullptr) type = &proto::TypeDefinition::default_instance();
+  const auto& fields = type->fields();
   Sandbox::get(state).consume_instructions(
       field_cost * fields.size() +
       static_cast<std::int64_t>(data.ByteSizeLong() / bytes_per_instruction));
@@ -168,9 +168,9 @@ void push_entry(lua_State* state, const game::Content& content, const proto::Obj
     lua_setfield(state, -2, "account");
   }
   lua_createtable(state, 0, fields.size());
-  for (const proto::FieldDefinition& field : fields) {
-    push_value(state, read_saved_field(data, field));
-    lua_setfield(state, -2, field.name().c_str());
+  for (int index = 0; const proto::Value& value : read_saved_fields(data, *type)) {
+    push_value(state, value);
+    lua_setfield(state, -2, fields[index++].name().c_str());
   }
   lua_setfield(state, -2, "fields");
 }
