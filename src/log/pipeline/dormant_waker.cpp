@@ -52,6 +52,11 @@ bool DormantWaker::needs_capacity(ObjectId id) const {
          measure_group(store, *object) > max_unrestricted_byte_count;
 }
 
+std::size_t DormantWaker::get_waking_byte_count(ObjectId id) const {
+  const auto entry = waking_byte_counts_.find(id);
+  return entry == waking_byte_counts_.end() ? 0 : entry->second;
+}
+
 void DormantWaker::handle_applied(const proto::Record& record) {
   if (!record.has_wake()) return;
   const auto entry = waking_byte_counts_.find(ObjectId{record.wake().object()});

@@ -32,6 +32,9 @@ class DormantWaker {
   void handle_applied(const proto::Record& record);
   // Larger groups wake only while the Wakes in flight total less than `byte_count`.
   void set_wakeable_byte_count(std::size_t byte_count);
+  [[nodiscard]] std::size_t get_wakeable_byte_count() const { return wakeable_byte_count_; }
+  // Returns the size of the group of `id` if its Wake is in flight, and otherwise 0.
+  [[nodiscard]] std::size_t get_waking_byte_count(ObjectId id) const;
 
   // Wakes the target of a message in a later poll, and repeats that until it is awake.
   void queue_target(ObjectId sender, ObjectId target) { queue_.push_target(sender, target); }

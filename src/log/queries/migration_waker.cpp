@@ -1,5 +1,7 @@
 #include "log/queries/migration_waker.h"
 
+#include <algorithm>
+
 namespace nimbara::shard {
 namespace {
 
@@ -12,6 +14,9 @@ constexpr Duration pass_interval = 100ms;
 constexpr Duration max_retry_interval = 5s;
 // A slice waits while the log has this many unapplied records.
 constexpr std::size_t max_unapplied_record_count = 256;
+// Groups become dormant more slowly than they wake, and logins need the shard's capacity too.
+constexpr std::size_t max_woken_byte_count = std::size_t{64} << 20U;
+constexpr Duration max_awake_duration = 30s;
 
 }  // namespace
 
@@ -25,8 +30,11 @@ Instant MigrationWaker::poll(Instant now) {
     boost::unordered::erase_if(retries_, [&](const auto& entry) {
       return has_changed || now >= entry.second.time + max_retry_interval;
     });
+    release_groups(now);
   }
   next_slice_time_ = now + slice_interval;
+  if (is_window_full()) release_groups(now);
+  if (is_window_full()) return next_slice_time_;
   if (proposer_.get_unapplied_record_count() < max_unapplied_record_count && !continue_pass(now)) {
     next_keys_.clear();
     if (authority_.get_state().indexes.is_complete()) next_slice_time_ = now + pass_interval;
@@ -48,13 +56,33 @@ bool MigrationWaker::continue_pass(Instant now) {
                           });
   }
   for (const ObjectId id : ids) {
+    if (is_window_full()) break;  // The next pass has the rest.
     const auto former = retries_.find(id);
     const Retry retry = former == retries_.end() ? Retry{} : former->second;
     if (now < retry.time || !waker_.wake_if_dormant(authority_.get_store().get(id))) continue;
     const Duration interval = std::clamp(2 * retry.interval, pass_interval, max_retry_interval);
     retries_[id] = {now + interval, interval};
+    const WokenGroup group{waker_.get_waking_byte_count(id), now};
+    if (woken_groups_.try_emplace(id, group).second) woken_byte_count_ += group.byte_count;
   }
   return !ids.empty();
+}
+
+bool MigrationWaker::is_window_full() const {
+  return woken_byte_count_ > std::clamp(waker_.get_wakeable_byte_count() / 2,
+                                        DormantWaker::max_unrestricted_byte_count,
+                                        max_woken_byte_count);
+}
+
+void MigrationWaker::release_groups(Instant now) {
+  boost::unordered::erase_if(woken_groups_, [&](const auto& entry) {
+    const auto& [id, group] = entry;
+    const bool is_awake = waker_.get_waking_byte_count(id) > 0 ||
+                          authority_.get_live_objects().find_owner(id) != SessionId{};
+    if (is_awake && now - group.wake_time < max_awake_duration) return false;
+    woken_byte_count_ -= group.byte_count;
+    return true;
+  });
 }
 
 }  // namespace nimbara::shard

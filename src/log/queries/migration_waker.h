@@ -17,9 +17,17 @@ class MigrationWaker {
     Instant time;
     Duration interval{};
   };
+  struct WokenGroup {
+    std::size_t byte_count = 0;
+    Instant wake_time;
+  };
 
   // Returns false if the pass has no further key.
   bool continue_pass(Instant now);
+  // Returns whether the groups that this has woken leave no capacity for a further one.
+  [[nodiscard]] bool is_window_full() const;
+  // Removes the groups that are dormant again, or that stay awake for another reason.
+  void release_groups(Instant now);
 
   const Authority& authority_;
   DormantWaker& waker_;
@@ -27,6 +35,8 @@ class MigrationWaker {
   // The position of the pass over the outdated keys. Each index of a type has the same ones.
   std::map<std::string, std::string> next_keys_;  // By type name.
   HashMap<ObjectId, Retry> retries_;              // By recently woken object.
+  HashMap<ObjectId, WokenGroup> woken_groups_;
+  std::size_t woken_byte_count_ = 0;  // The sum of woken_groups_.
   Instant next_prune_time_;
   std::uint64_t definition_version_ = 0;
   Instant next_slice_time_;

@@ -2,6 +2,7 @@
 #include "protocol/codec/accounts.h"
 #include "protocol/codec/districts.h"
 #include "tests/unit/districts/district_city.h"
+#include "tests/unit/script/test_content.h"
 
 namespace nimbara {
 namespace {
@@ -97,6 +98,32 @@ TEST_F(FullShardTest, SimultaneousLoginsStopAtTwiceTheLimit) {
 
   delete_container();
   EXPECT_EQ(count_awake(), 4);
+}
+
+TEST_F(FullShardTest, MigrationLeavesCapacityForLogins) {
+  set_content(script::parse_text<proto::Content>(R"(
+    types { name: "character" kind: KIND_PLAYER_CHARACTER version: 1
+            fields { name: "rank" type: TYPE_INTEGER }
+            indexes { name: "by_rank" field_names: "rank" } })"));
+  std::array<ObjectId, 12> ids{};
+  for (ObjectId& id : ids) id = add_large_items(add_offline_character(0, make_pose(10, 10)));
+  constexpr std::size_t state_limit = 1'024 * kibibyte;
+  set_state_limit(state_limit);
+  std::size_t max_live_byte_count = 0;
+  observe_record = [&](const Authority& authority, const proto::Record&, const ApplyResult&) {
+    max_live_byte_count =
+        std::max(max_live_byte_count, authority.get_live_objects().get_byte_count());
+  };
+  start_city();
+
+  wait_until(
+      [&] {
+        return std::ranges::all_of(
+            ids, [&](ObjectId id) { return find_object(id)->data->state_version() == 1; });
+      },
+      60s);
+
+  EXPECT_LT(max_live_byte_count, 2 * state_limit - 250 * kibibyte);
 }
 
 TEST_F(FullShardTest, RegistrationIsRefusedAboveTwiceTheLimit) {
