@@ -1,4 +1,6 @@
 // Moves and pose reports through a node, on a level and under the limits of types.
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/simulation/script_fixture.h"
 #include "tools/world/generated_level.h"
 
@@ -411,6 +413,50 @@ TEST_F(LevelMovementTest, MomentumIsWithinTheSpeedLimitOfTheVehicle) {
   ASSERT_EQ(run_action(alice_, make_action({}, "dismount {}")), proto::RESULT_OK);
   cluster_.run_for(3s);
   EXPECT_NEAR(get_x_m(alice_), 602.9 + 2 * 10, 0.6);
+}
+
+TEST_F(LevelMovementTest, KnownDefectStepWithoutAReportDropsTheMomentum) {
+  const ObjectId car = add_car();
+  start_on_level();
+  const auto measure_glide_m = [&](Duration pause) {
+    teleport_alice(600, 0);
+    EXPECT_EQ(run_action(alice_, game::make_teleport_action(car, make_pose(600, 100))),
+              proto::RESULT_OK);
+    EXPECT_EQ(run_action(alice_, make_action(car, "mount {}")), proto::RESULT_OK);
+    cluster_.run_for(500ms);
+    for (int step = 1; step <= 10; ++step) EXPECT_TRUE(try_report(600 + 1.5 * step, 0));
+    cluster_.run_for(pause);
+    EXPECT_EQ(run_action(alice_, make_action({}, "dismount {}")), proto::RESULT_OK);
+    cluster_.run_for(3s);
+    return get_x_m(alice_) - 615;
+  };
+  EXPECT_GT(measure_glide_m(0ms), 30);
+  const double distance_m = measure_glide_m(120ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(distance_m, 30), "distance_m");
+}
+
+TEST_F(LevelMovementTest, KnownDefectRampJumpIsRefused64MetersAboveTheRamp) {
+  const ObjectId car = add_car();
+  auto triangles = make_boxes({{make_pose(480, 0, -30), make_pose(1'000, 200, 0)}});
+  triangles.push_back({make_pose(630, 100).position, make_pose(660, 90, 29).position,
+                       make_pose(660, 110, 29).position});
+  add_level(triangles);
+  start_with_content("");
+  ASSERT_EQ(run_action(alice_, make_action(car, "mount {}")), proto::RESULT_OK);
+  const auto can_reach_apex = [&](double speed_mps) {
+    teleport_alice(600, 0);
+    cluster_.run_for(1s);
+    const double climb_mps = speed_mps * 29 / 30;
+    for (int step = 1;; ++step) {
+      const double x_m = 600 + speed_mps * to_seconds(step * step_duration);
+      const double flight_s = std::max(0.0, (x_m - 660) / speed_mps);
+      if (flight_s > climb_mps / 9.81) return true;
+      if (!try_report(x_m, std::max(0.0, (x_m - 630) * 29 / 30 - 9.81 / 2 * flight_s * flight_s)))
+        return false;
+    }
+  };
+  EXPECT_TRUE(can_reach_apex(25));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_reach_apex(45)), "can_reach_apex");
 }
 
 TEST_F(LevelMovementTest, SlowCharacterKeepsItsMomentum) {
