@@ -19,7 +19,15 @@
   arrived first. A stored command now precedes those of every other staff character.
 - **Third districts.** The console of 0.5.0 acted from its spawn point, and now acts from shard 0. So every shard tells
   shard 0 twice a second whose stored commands it has, and those users get no row until 3 s after the last such report.
-- **Still open,** if that third district is unreachable too. Shard 0 would have to hear from every district before each new
-  row, so no stored or imported user could log in while any district is down. A row that remembers its last command would
-  avoid that, but needs a new field, and was not tried.
 - **Test.** `StoredCommandsTest`
+
+## An unban in an unreachable district
+
+- **Symptom.** The same, if that third district was unreachable too. Waiting for it would stop the logins of every stored user.
+- **Fix.** The character marks a command that it relays. The row keeps what still has an effect of its other commands, at most three, and
+  applies them again after a relayed one. A restore orders its pending commands in the same way.
+- **Rejected.** Dropping the late unban. It must still lift an earlier, longer ban, so that only the later one remains.
+- **Also fixed.** A script's stored command has no actor, so it did not count as stored.
+- **Tests.** `StoredCommandsTest.BanFollowsAnUnbanOfAnUnreachableShard`, `RestoredAccessTest.PendingUnbanOfAnEarlierReleaseLiftsNoLaterBan`, and
+  `UserRulesTest.RelayedCommandActsAsIfItPrecededAnyDirectOnes`, which tries all 3,125 sequences of five commands.
+- **Cost.** The row of a banned user has the reason twice.

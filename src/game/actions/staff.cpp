@@ -256,7 +256,11 @@ void execute_command(Transaction& transaction, const Staff& staff) {
   if (staff.command().has_restore() && !staff.is_delivery()) return send_goods(transaction, staff);
   const Command& command = staff.command();
   // A release up to 0.5.0 has sent it to the character.
-  if (is_user_command(command)) return send_command(transaction, staff);
+  if (is_user_command(command)) {
+    Staff relayed = staff;
+    relayed.set_is_relayed(true);
+    return send_command(transaction, relayed);
+  }
   if (!command.has_erase()) {
     apply_to_character(transaction, command);
   } else if (!erase_personal_data(transaction, command.erase())) {

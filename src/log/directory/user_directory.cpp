@@ -40,15 +40,11 @@ bool can_apply_command(const proto::UserRow& row, const Staff& staff) {
          !(staff.command().has_undelete() && target != nullptr && target->deletion().is_pending());
 }
 
-// A command that a release up to 0.5.0 has sent to its target arrives after later ones. That target
-// is then its sender.
+// A command that a release up to 0.5.0 has sent to its target arrives after later ones.
 bool is_earlier_command(const auto& command, const auto& other) {
-  const auto is_stored = [](const auto& entry) {
-    return entry.staff.actor() != 0 && entry.staff.actor() != entry.message->sender();
-  };
   if (command.staff.actor() != 0 && command.staff.actor() == other.staff.actor())
     return command.staff.action_sequence() < other.staff.action_sequence();
-  return is_stored(command) && !is_stored(other);
+  return command.staff.is_relayed() && !other.staff.is_relayed();
 }
 
 proto::Record make_record(proto::ChangeUser change) {
@@ -300,7 +296,7 @@ std::optional<proto::ChangeUser> UserDirectory::apply_next_command(const Account
   staff.mutable_command()->clear_account();
   staff.set_result(apply_user_command(row, staff.command(), ObjectId{staff.target()},
                                       authority_.get_metadata().definition->player_limits(),
-                                      get_wall_time_us()));
+                                      get_wall_time_us(), staff.is_relayed()));
   proto::ChangeUser change;
   if (staff.result() == proto::RESULT_OK) {
     staff.set_row_version(row.version());

@@ -36,6 +36,22 @@ void adopt_access(proto::UserRow& row, const std::vector<const Report*>& reports
   row.set_is_kind_decided(reports.size() > 1 || newest.has_logged_in());
 }
 
+// Keeps only the commands that decide the Access, whatever it was before them.
+void add_direct_command(proto::StaffCommand command, proto::UserRow& row) {
+  auto& commands = *row.mutable_direct_commands();
+  const auto is_longer_ban = [&](const proto::StaffCommand& earlier) {
+    return earlier.ban().expiry_wall_time_us() > command.ban().expiry_wall_time_us();
+  };
+  if (command.has_ban() && std::ranges::any_of(commands, is_longer_ban)) return;
+  const auto is_replaced = [&](const proto::StaffCommand& earlier) {
+    return earlier.type_case() == command.type_case() || (command.has_unban() && earlier.has_ban());
+  };
+  commands.erase(std::remove_if(commands.begin(), commands.end(), is_replaced), commands.end());
+  command.clear_staff_name();
+  if (!command.has_ban()) command.clear_reason();
+  *commands.Add() = std::move(command);
+}
+
 }  // namespace
 
 std::string find_creation_error(const proto::UserRow& row, const proto::PlayerLimits& limits,
@@ -115,7 +131,7 @@ void start_deletion(proto::UserRow& row, ObjectId character, std::uint64_t nonce
 
 proto::ResultCode apply_user_command(proto::UserRow& row, const proto::StaffCommand& command,
                                      ObjectId target, const proto::PlayerLimits& limits,
-                                     std::int64_t now_us) {
+                                     std::int64_t now_us, bool is_relayed) {
   Character* character = find_row_character(row, target);
   // The row ends with its last character, and would take the command's effect with it.
   if (character == nullptr || std::ranges::all_of(row.characters(), &Character::is_erased) ||
@@ -129,8 +145,17 @@ proto::ResultCode apply_user_command(proto::UserRow& row, const proto::StaffComm
     character->clear_deletion_wall_time_us();
   }
   apply_access_command(command, *row.mutable_access());
+  bool is_new_ban = command.has_ban();
+  if (is_relayed) {
+    for (const proto::StaffCommand& later : row.direct_commands()) {
+      apply_access_command(later, *row.mutable_access());
+      if (later.has_unban()) is_new_ban = false;
+    }
+  } else if (!command.has_undelete()) {
+    add_direct_command(command, row);
+  }
   raise_version(row, now_us);
-  if (command.has_ban()) row.set_ban_version(row.version());
+  if (is_new_ban) row.set_ban_version(row.version());
   return proto::RESULT_OK;
 }
 

@@ -26,11 +26,12 @@ using CharacterReports = std::map<ObjectId, proto::CharacterReport::Entry>;
 void start_deletion(proto::UserRow& row, ObjectId character, std::uint64_t nonce,
                     const std::string& claims, std::int64_t now_us);
 // Changes the row only if it returns RESULT_OK.
+// `is_relayed` is as in MessagePayload.Staff.
 [[nodiscard]] proto::ResultCode apply_user_command(proto::UserRow& row,
                                                    const proto::StaffCommand& command,
                                                    ObjectId target,
                                                    const proto::PlayerLimits& limits,
-                                                   std::int64_t now_us);
+                                                   std::int64_t now_us, bool is_relayed = false);
 
 // Returns the row with the characters that it lacks. `reports` has each of those.
 [[nodiscard]] proto::UserRow complete_row(const AccountState& account,

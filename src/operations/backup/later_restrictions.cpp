@@ -1,5 +1,7 @@
 #include "operations/backup/later_restrictions.h"
 
+#include <ranges>
+
 #include "authority/state/account_lookup.h"
 #include "game/transaction/objects.h"
 #include "objects/dormant_group.h"
@@ -121,19 +123,39 @@ void replace_pending_grant(const AccessRestrictions& restrictions, const Authori
 }
 
 void apply_commands(const PendingCommands::mapped_type& commands, proto::Access& access) {
-  for (const auto& [id, command] : commands) apply_access_command(command, access);
+  for (const proto::StaffCommand& command : commands) apply_access_command(command, access);
 }
 
+// The commands that a release up to 0.5.0 has stored precede all others, also the applied ones.
 PendingCommands list_commands(const history::CityState& state) {
-  PendingCommands commands;
+  struct UserCommands {
+    ObjectId target{};  // That of a stored command.
+    std::map<history::CommandId, proto::StaffCommand> stored;
+    std::map<history::CommandId, proto::StaffCommand> direct;
+  };
+  const Authority& directory = state.get_shards().front().authority;
+  std::map<std::string, UserCommands> users;
   state.visit_messages([&](const proto::Message& message) {
     proto::MessagePayload payload;
     if (!payload.ParseFromString(message.payload())) return;
     const proto::MessagePayload::Staff& staff = payload.staff();
-    const std::string key = find_affected_user(state.get_shards().front().authority, staff);
-    if (!key.empty())
-      commands[key][{ObjectId{staff.actor()}, staff.action_sequence()}] = staff.command();
+    const std::string key = find_affected_user(directory, staff);
+    if (key.empty()) return;
+    const bool is_stored = staff.is_relayed() || ObjectId{message.target()} != user_directory_id;
+    UserCommands& user = users[key];
+    (is_stored ? user.stored : user.direct)[{ObjectId{staff.actor()}, staff.action_sequence()}] =
+        staff.command();
+    if (is_stored) user.target = ObjectId{staff.target()};
   });
+  const UserTable& rows = directory.get_metadata().users;
+  PendingCommands commands;
+  for (const auto& [key, user] : users) {
+    const auto output = std::back_inserter(commands[key]);
+    std::ranges::copy(user.stored | std::views::values, output);
+    if (const std::optional<proto::UserRow> row = rows.find_row(rows.find_user(user.target)))
+      std::ranges::copy(row->direct_commands(), output);
+    std::ranges::copy(user.direct | std::views::values, output);
+  }
   return commands;
 }
 

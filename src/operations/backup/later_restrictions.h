@@ -24,7 +24,7 @@ struct AccessRestriction {
 using AccessTable = std::map<std::string, proto::Access>;
 using AccessRestrictions = std::map<std::string, AccessRestriction>;
 // In the order in which they were issued.
-using PendingCommands = std::map<std::string, std::map<history::CommandId, proto::StaffCommand>>;
+using PendingCommands = std::map<std::string, std::vector<proto::StaffCommand>>;
 
 // `edit` returns whether it has changed a row, and so does the function. It drops empty rows.
 bool edit_user_rows(proto::ShardState& state, const std::function<bool(proto::UserRow&)>& edit);

@@ -345,6 +345,31 @@ TEST_F(RestoredAccessTest, LaterBanCoversAFurtherCharacterAndItsPendingAccessCop
   EXPECT_THAT(copy.payload(), HasSubstr("spam"));
 }
 
+TEST_F(RestoredAccessTest, PendingUnbanOfAnEarlierReleaseLiftsNoLaterBan) {
+  const std::uint64_t id = initial_state.objects(1).id();
+  set_access("");
+  initial_state.add_users(
+      parse_text<proto::UserRow>(
+          fmt::format("id: {0} revision: 2 version: 2 characters {{ id: {0} number: 1 }} "
+                      "access {{ ban_expiry_wall_time_us: 7 }} "
+                      "direct_commands {{ ban {{ expiry_wall_time_us: 7 }} }}",
+                      id))
+          .SerializeAsString());
+  proto::Message& message = *initial_state.add_messages();
+  message.set_id(999);
+  message.set_target(id);
+  message.set_payload(parse_text<proto::MessagePayload>(
+                          fmt::format("staff {{ command {{ unban {{}} }} target: {} }}", id))
+                          .SerializeAsString());
+  history::CityState state;
+  state.get_shard({}).authority = Authority(initial_state);
+
+  const AccessTable table = read_access_table(state);
+
+  ASSERT_TRUE(table.contains("account:ada"));
+  EXPECT_EQ(table.at("account:ada").ban_expiry_wall_time_us(), 7);
+}
+
 TEST_F(RestoredAccessTest, LaterClusterWithdrawsOnlyTheNamesThatItHad) {
   const auto set_scope = [&](const std::vector<std::string>& actions) {
     members.set_scope("shop", {actions, {}});

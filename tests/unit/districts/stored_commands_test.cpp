@@ -1,6 +1,4 @@
 // Release 0.5.0 has left an unban in an outbox, and staff ban the user after the upgrade.
-#include <gtest/gtest-spi.h>
-
 #include "authority/state/account_lookup.h"
 #include "protocol/codec/accounts.h"
 #include "tests/unit/districts/district_city.h"
@@ -107,10 +105,9 @@ TEST_F(StoredCommandsTest, BanFollowsAnUnbanInTheOutboxOfAThirdShard) {
   EXPECT_TRUE(ban_after_stored_unban(/*unban_shard=*/1, /*ban_shard=*/0));
 }
 
-TEST_F(StoredCommandsTest, KnownDefectBanOvertakesAnUnbanOfAnUnreachableShard) {
+TEST_F(StoredCommandsTest, BanFollowsAnUnbanOfAnUnreachableShard) {
   is_unban_shard_isolated = true;
-  const bool is_banned = ban_after_stored_unban(/*unban_shard=*/1, /*ban_shard=*/0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_banned), "is_banned");
+  EXPECT_TRUE(ban_after_stored_unban(/*unban_shard=*/1, /*ban_shard=*/0));
 }
 
 }  // namespace

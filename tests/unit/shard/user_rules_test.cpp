@@ -46,6 +46,35 @@ TEST_F(UserRulesTest, OnlyUnbanShortensABan) {
   }
 }
 
+TEST_F(UserRulesTest, RelayedCommandActsAsIfItPrecededAnyDirectOnes) {
+  const std::array texts{"ban { expiry_wall_time_us: 5 } reason: 'short'",
+                         "ban { expiry_wall_time_us: 50 } reason: 'long'", "unban {}",
+                         "allowlist { is_enabled: true }", "allowlist {}"};
+  const auto get_command = [&](std::size_t& digits) {
+    return parse_text<proto::StaffCommand>(
+        texts[std::exchange(digits, digits / texts.size()) % texts.size()]);
+  };
+  // Each number is an earlier command, the relayed one, and three direct ones.
+  for (std::size_t number = 0; number < 3'125; ++number) {
+    std::size_t digits = number;
+    proto::UserRow row = row_;
+    apply_access_command(get_command(digits), *row.mutable_access());
+    proto::Access expected = row.access();
+    const proto::StaffCommand relayed = get_command(digits);
+    apply_access_command(relayed, expected);
+    for (int count = 0; count < 3; ++count) {
+      const proto::StaffCommand command = get_command(digits);
+      apply_access_command(command, expected);
+      ASSERT_EQ(apply_user_command(row, command, ObjectId{1}, {}, /*now_us=*/0), proto::RESULT_OK);
+    }
+
+    ASSERT_EQ(apply_user_command(row, relayed, ObjectId{1}, {}, /*now_us=*/0, /*is_relayed=*/true),
+              proto::RESULT_OK);
+
+    ASSERT_EQ(row.access().ShortDebugString(), expected.ShortDebugString()) << number;
+  }
+}
+
 TEST_F(UserRulesTest, AccountRecordsItsRemovalFromTheAllowlist) {
   EXPECT_EQ(apply_command("allowlist {}"), proto::RESULT_OK);
   EXPECT_TRUE(row_.access().is_removed_from_allowlist());
