@@ -14,3 +14,12 @@
   root loses its first payload.
 - **Regression.** An independent model tester found that this also redacted another player's timer from after the
   upgrade. An entry with a saved cause is now skipped. Test: `KeepsALaterTimerOfAnotherPlayer`.
+
+## Why the other timers' events stay
+
+`MigratedErasureTest.EntriesWithoutCausesAreEqualWhoeverHasSetATimer` extracts two histories, in which Ada and Bob act on one placement, and
+one of them sets its timer. Without causes, the entries are equal. The timer is gone once it has fired, and so is its record once the log is
+trimmed. Ada's erasure must redact the event in one history, and keep Bob's text in the other, so no erasure is right in both. Matching the payload
+with the arguments of her actions decides nothing either: a script may take the text from any field, and both may have typed the same.
+
+The console now logs how many such events an erasure keeps. While the log still has the records, a rebuilt history has their causes.

@@ -1,6 +1,9 @@
 // Erasures in a history that release 0.5.0 has written.
 #include <gmock/gmock.h>
 
+#include "game/transaction/objects.h"
+#include "operations/history/database/value_json.h"
+#include "operations/history/service/entry_extractor.h"
 #include "operations/history/service/history_writer.h"
 #include "tests/support/temporary_directory.h"
 
@@ -96,6 +99,66 @@ TEST_F(MigratedErasureTest, RepeatsACompletedErasure) {
 
   EXPECT_THAT(writer->get_erasure_progress().unpurged_characters, ElementsAre(ada));
   EXPECT_THAT(erase_ada(), ElementsAre());
+}
+
+TEST_F(MigratedErasureTest, FindsTheCharacterInTheArgumentsOfAScriptAction) {
+  for (const ObjectId buyer : {ada, bob}) {
+    for (const std::size_t padding_size : {0, 2'000}) {
+      proto::Action action;
+      auto& elements =
+          *action.mutable_script()->mutable_arguments()->mutable_list()->mutable_elements();
+      elements.Add()->set_text(std::string(padding_size, 'x'));
+      elements.Add()->set_object(to_number(buyer));
+      add_entry({.name = "sale",
+                 .arguments = convert_action(action.SerializeAsString(), 1'024),
+                 .payload = std::to_string(to_number(buyer))});
+    }
+  }
+  // An earlier release has listed no objects beside the truncated text.
+  add_entry(
+      {.name = "sale", .arguments = R"({"truncated":"[{\"object\":\"1\"},"})", .payload = "1"});
+
+  EXPECT_THAT(erase_ada(), ElementsAre("2", "2"));
+}
+
+// Ada and Bob act on the placement 30, one of them sets its timer, and the timer emits an event.
+// Without `causes`, the entries are as release 0.5.0 saved them.
+std::vector<std::string> describe_timer_entries(ObjectId setter, CauseTracker* causes) {
+  ObjectStore store;
+  for (const ObjectId id : {ada, bob}) store.put(from_proto(game::make_character(id, {}, 0)));
+  proto::Object placement = game::make_container(ObjectId{30}, {});
+  proto::ServerState state;
+  state.mutable_script()->add_timers()->mutable_arguments()->set_text("12 Harbour Road");
+  std::vector<std::string> descriptions;
+  for (const ObjectId actor : {ada, bob, ObjectId{30}}) {
+    store.put(from_proto(placement));
+    proto::Batch batch;
+    proto::Transaction& transaction = *batch.add_transactions();
+    transaction.set_actor(to_number(actor));
+    transaction.set_action(actor == ObjectId{30} ? "script_timer" : "script");
+    transaction.add_events()->set_name("advert");
+    proto::Operation::Update& update = *transaction.add_operations()->mutable_update();
+    update.set_object(placement.id());
+    if (actor == setter) placement.mutable_data()->set_server_state(state.SerializeAsString());
+    update.set_server_state(actor == ObjectId{30} ? "" : placement.data().server_state());
+    EntryExtractor extractor;
+    extractor.make_observer(batch)(transaction, transaction.operations(0), store);
+    for (const Entry& entry : extractor.take_entries(batch, store, causes)) {
+      descriptions.push_back(fmt::format("{} {} {} {} caused by {}", entry.name,
+                                         to_number(entry.actor.id), entry.action, entry.payload,
+                                         to_number(entry.causing_player)));
+    }
+  }
+  return descriptions;
+}
+
+// Ada's erasure must remove the last event in one history, and keep it in the other.
+TEST_F(MigratedErasureTest, EntriesWithoutCausesAreEqualWhoeverHasSetATimer) {
+  EXPECT_EQ(describe_timer_entries(ada, nullptr), describe_timer_entries(bob, nullptr));
+  EXPECT_THAT(describe_timer_entries(ada, &writer->open_causes()).back(),
+              testing::EndsWith("by 1"));
+  EXPECT_THAT(describe_timer_entries(bob, &writer->open_causes()).back(),
+              testing::EndsWith("by 2"));
 }
 
 // Expected to fail: no saved data says that Ada's action has set the timer of this placement.

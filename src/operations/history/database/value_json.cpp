@@ -4,12 +4,15 @@
 
 #include <charconv>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "operations/history/database/entry.h"
 #include "protocol/game.pb.h"
 
 namespace nimbara::history {
 namespace {
+
+constexpr std::size_t max_listed_object_count = 8;
 
 // Protobuf's parser has bounded the depth.
 nlohmann::json make_json(const proto::Value& value, std::vector<ObjectId>& object_ids) {
@@ -81,6 +84,9 @@ std::string convert_action(const std::string& bytes, std::size_t max_byte_count)
       summary["script"]["arguments"] = std::move(arguments);
       return format_json(summary);
     }
+    // An erasure finds the entry by them.
+    for (const ObjectId id : object_ids | std::views::take(max_listed_object_count))
+      summary["script"]["objects"].push_back({{"object", std::to_string(to_number(id))}});
   } else {
     google::protobuf::util::JsonPrintOptions options;
     options.preserve_proto_field_names = true;

@@ -37,10 +37,18 @@ bool inherits_cause(const TimerChange& change) {
 void append_timer_changes(const proto::Transaction& transaction, const proto::Operation& operation,
                           const ObjectStore& store, std::vector<TimerChange>& changes) {
   const proto::Operation::Update& update = operation.update();
-  const Object* root = update.has_server_state() ? store.find(ObjectId{update.object()}) : nullptr;
+  // A node merges the updates of a new record into its creation.
+  const proto::Object& created = operation.create().object();
+  const ObjectId root{operation.has_create() ? created.id() : update.object()};
+  const Object* updated = update.has_server_state() ? store.find(root) : nullptr;
   proto::ServerState state;
-  if (root == nullptr || !state.ParseFromString(update.server_state())) return;
-  const proto::ServerState previous_state = game::get_server_state(*root->data);
+  if ((updated == nullptr && !operation.has_create()) ||
+      !state.ParseFromString(updated != nullptr ? update.server_state()
+                                                : created.data().server_state())) {
+    return;
+  }
+  const proto::ServerState previous_state =
+      updated != nullptr ? game::get_server_state(*updated->data) : proto::ServerState();
   std::map<std::string, const Timer*> previous_timers;
   for (const Timer& timer : previous_state.script().timers())
     previous_timers[make_timer_name(timer)] = &timer;
@@ -49,12 +57,12 @@ void append_timer_changes(const proto::Transaction& transaction, const proto::Op
     const auto previous = previous_timers.extract(name);
     if (previous && is_same_timer(*previous.mapped(), timer)) continue;
     changes.push_back(
-        {&transaction, root->id, std::move(name),
+        {&transaction, root, std::move(name),
          timer.interval_us() == 0 ? TimerChange::Type::one_shot : TimerChange::Type::repeating,
          !previous.empty(), timer.arguments().type_case() != proto::Value::TYPE_NOT_SET});
   }
   for (const auto& [name, timer] : previous_timers)
-    changes.push_back({&transaction, root->id, name, TimerChange::Type::removed, /*was_set=*/true});
+    changes.push_back({&transaction, root, name, TimerChange::Type::removed, /*was_set=*/true});
 }
 
 CauseTracker::CauseTracker(Database& database)

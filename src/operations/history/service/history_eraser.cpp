@@ -19,18 +19,21 @@ void append_sequences(Statement& rows, Sequences& sequences) {
   while (rows.step()) sequences.push_back(rows.get_integer(0));
 }
 
-// An action's target and a return's recipient are no participants, so no index has their entries.
-// One scan serves all `characters`.
+// An action's target, the objects in its arguments and a return's recipient are no participants, so
+// no index has their entries. One scan serves all `characters`.
 void append_actions_on(const std::set<ObjectId>& characters, Database& database,
                        Sequences& sequences) {
   std::vector<std::string> ids;
   ids.reserve(characters.size());
   for (const ObjectId id : characters) ids.push_back(std::to_string(to_number(id)));
-  Statement rows = database.prepare(
-      "WITH ids AS (SELECT value FROM json_each(?)) SELECT sequence FROM entries WHERE "
-      "CASE WHEN instr(arguments, 'target') AND json_valid(arguments) "
-      "THEN arguments ->> '$.target' IN ids OR "
-      "arguments ->> '$.staff.restore.recipient' IN ids END");
+  Statement rows = database.prepare(R"(
+    WITH ids AS (SELECT value AS id FROM json_each(?)) SELECT sequence FROM entries WHERE
+      CASE WHEN (instr(arguments, 'target') OR instr(arguments, 'object')) AND json_valid(arguments)
+      THEN arguments ->> '$.target' IN ids OR arguments ->> '$.staff.restore.recipient' IN ids OR
+        EXISTS (SELECT 1 FROM json_tree(arguments, '$.script') WHERE key = 'object' AND atom IN ids) OR
+        (arguments ->> 'truncated' NOTNULL AND EXISTS (
+          SELECT 1 FROM ids WHERE instr(arguments ->> 'truncated', '{"object":"' || id || '"}')))
+      END)");
   append_sequences(rows.bind(nlohmann::json(ids).dump()), sequences);
 }
 
@@ -85,6 +88,19 @@ void redact_remaining_entries(const std::set<ObjectId>& characters, Database& da
     database.execute("ROLLBACK");
     throw;
   }
+}
+
+void report_unattributed_timers(Database& database) {
+  const std::int64_t count = database.query_integer(
+      "SELECT count(*) FROM entries WHERE sequence <= (SELECT sequence FROM "
+      "last_migrated_sequence) "
+      "AND action = 'script_timer' AND NOT is_transfer AND payload NOTNULL");
+  if (count == 0) return;
+  spdlog::warn(
+      "the erasure keeps {} events of timers from before the upgrade, because release 0.5.0 has "
+      "not "
+      "saved who set them",
+      count);
 }
 
 }  // namespace
@@ -174,8 +190,10 @@ void HistoryEraser::redact_new_entry(const Entry& entry, std::uint64_t sequence)
 }
 
 bool HistoryEraser::purge_file(const std::set<ObjectId>& characters) {
-  if (scanned_characters_ != characters)
+  if (scanned_characters_ != characters) {
     redact_remaining_entries(characters, *database_, redact_entry_);
+    report_unattributed_timers(*database_);
+  }
   scanned_characters_ = characters;
   if (!database_->discard_deleted_bytes()) return false;
   for (const ObjectId character : characters) {

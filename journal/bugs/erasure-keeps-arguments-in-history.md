@@ -1,0 +1,9 @@
+# The history kept the arguments of an action that names an erased user
+
+- **Found by** an independent model tester of the operator's tools.
+- **Symptom.** An `invoke` had the buyer and her address in its arguments. The event of that transaction kept both after her erasure.
+- **Cause.** The erasure's scan read only an action's target and a return's recipient.
+- **Fix.** It also reads the objects in a script's arguments. Truncated arguments now list their first 8 objects, and the scan searches
+  the truncated text too.
+- **Tests.** `fixed/erasure/erasure_keeps_invoke_in_history.js`; `MigratedErasureTest.FindsTheCharacterInTheArgumentsOfAScriptAction`.
+- **Cost.** Another player's action with the user in its arguments loses them, as one with the user as its target does.
