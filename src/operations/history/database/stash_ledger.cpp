@@ -26,8 +26,9 @@ StashLedger::StashLedger(Database& database)
     : database_(&database),
       select_stash_(database.prepare("SELECT 1 FROM stash_totals WHERE stash = ?")),
       add_total_(database.prepare(
-          "INSERT INTO stash_totals SELECT ?1, ?2, ?3, object, ?5, ?6, ?7, iif(?5 > 0, ?8, NULL), "
-          "?8 FROM keys WHERE object = ?4 AND instr(key, ?9) = 1 ON CONFLICT DO UPDATE SET "
+          "INSERT INTO stash_totals SELECT ?1, ?2, ?3, ?4, ?5, ?6, ?7, iif(?5 > 0, ?8, NULL), ?8 "
+          "WHERE EXISTS (SELECT 1 FROM keys WHERE object = ?4 AND instr(key, ?9) = 1) OR "
+          "EXISTS (SELECT 1 FROM erased_characters WHERE object = ?4) ON CONFLICT DO UPDATE SET "
           "stored_count = stored_count + ?5, taken_count = taken_count + ?6, "
           "returned_count = returned_count + ?7, last_sequence = ?8, first_deposit_sequence = "
           "coalesce(first_deposit_sequence, excluded.first_deposit_sequence)")),
