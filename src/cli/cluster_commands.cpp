@@ -166,6 +166,13 @@ void serve_until_signal(LocalCluster& cluster, std::size_t bot_count,
       print_line(fmt::format("Warning: running without the live map: {}", error.what()));
     }
   }
+  if (deployment.simulation_node_count > 0 &&
+      deployment.simulation_node_count < deployment.shard_count) {
+    print_line(
+        fmt::format("Warning: simulation_node_count is {}, so some of the {} districts run only "
+                    "once further nodes join.",
+                    deployment.simulation_node_count, deployment.shard_count));
+  }
   print_line(fmt::format("Starting {} log replicas, {} simulation nodes and {} gateways. Logs: {}",
                          deployment.replica_addresses.size(), deployment.simulation_node_count,
                          deployment.gateway_addresses.size(),
@@ -238,6 +245,9 @@ Deployment make_deployment(const DeploymentArguments& arguments) {
   Deployment deployment =
       make_loopback_deployment(arguments.replica_count, requested.simulation_node_count,
                                arguments.gateway_count, requested.shard_count);
+  if (!arguments.has_node_count)
+    deployment.simulation_node_count =
+        std::max(requested.simulation_node_count, requested.shard_count);
   if (!requested.replica_addresses.empty()) {
     deployment.replica_addresses = requested.replica_addresses;
   }

@@ -59,7 +59,9 @@ void add_deployment_options(CLI::App& parser, DeploymentArguments& arguments) {
   auto* gateway_count = add_number_option(parser, "--gateway-count", arguments.gateway_count, 0,
                                           100, "Gateways on free loopback ports");
   add_number_option(parser, "--simulation-node-count", deployment.simulation_node_count, 0,
-                    max_simulation_node_count, "Simulation nodes that `up` starts");
+                    max_simulation_node_count,
+                    "Simulation nodes that `up` starts; by default at least one for each shard")
+      ->each([&arguments](const std::string&) { arguments.has_node_count = true; });
   add_address_option(parser, "--replicas", deployment.replica_addresses,
                      "Log replicas, shard by shard, separated by commas")
       ->delimiter(',')

@@ -21,7 +21,8 @@ inline constexpr auto default_cluster_directory = "run";
 struct DeploymentArguments {
   std::size_t replica_count = 3;
   std::size_t gateway_count = 2;
-  Deployment deployment;  // An empty address or address list gets free loopback ports.
+  bool has_node_count = false;  // Otherwise the default rises to one node for each shard.
+  Deployment deployment;        // An empty address or address list gets free loopback ports.
 };
 
 [[nodiscard]] Deployment make_deployment(const DeploymentArguments& arguments);
