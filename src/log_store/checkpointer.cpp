@@ -12,6 +12,8 @@ namespace {
 // Each checkpoint rewrites the packed dormant groups and the levels. One more interval for this
 // many of their bytes keeps that below the log's own disk bandwidth, at the default interval.
 constexpr std::uint64_t static_byte_count_per_interval = 64U << 20U;
+// The log is kept from the older of two checkpoints, so this bounds how long it has erased data.
+constexpr std::uint64_t max_static_interval_count = 2;
 // A spare segment grows in small steps, at a multiple of the log's rate.
 constexpr std::uint64_t spare_interval_byte_count = 64U << 10U;
 constexpr std::uint64_t spare_rate_factor = 2;
@@ -40,6 +42,10 @@ std::uint64_t count_static_bytes(const Authority& authority) {
 }
 
 }  // namespace
+
+std::uint64_t count_static_intervals(std::uint64_t static_byte_count) {
+  return std::min(static_byte_count / static_byte_count_per_interval, max_static_interval_count);
+}
 
 // Protobuf merges concatenated messages. One message with all objects would take several times the
 // memory of its encoding.
@@ -105,10 +111,9 @@ void Checkpointer::advance_checkpoint() {
     // Whole intervals keep this replica's phase, and so its distance from the others' checkpoints.
     const std::uint64_t interval_count =
         (replay_cost_ - next_checkpoint_cost_) / schedule_.interval_byte_count + 1;
-    const std::uint64_t static_interval_count =
-        count_static_bytes(authority_) / static_byte_count_per_interval;
     next_checkpoint_cost_ +=
-        (interval_count + static_interval_count) * schedule_.interval_byte_count;
+        (interval_count + count_static_intervals(count_static_bytes(authority_))) *
+        schedule_.interval_byte_count;
     is_checkpoint_in_progress_ = true;
     buffer_.emplace();
   }

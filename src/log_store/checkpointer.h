@@ -9,6 +9,10 @@
 
 namespace nimbara {
 
+// Returns the further intervals between two checkpoints, for the bytes of levels and dormant
+// objects.
+[[nodiscard]] std::uint64_t count_static_intervals(std::uint64_t static_byte_count);
+
 // Takes `state` by value, so that the background thread pays for its destruction.
 [[nodiscard]] std::string serialize_state(AuthoritySnapshot state);
 

@@ -2,6 +2,7 @@
 
 #include "core/planted_bugs.h"
 #include "log_store/bootstrap.h"
+#include "log_store/checkpointer.h"
 #include "storage/files.h"
 #include "tests/unit/log/replica_cluster.h"
 
@@ -379,6 +380,13 @@ TEST(ReplicaProcessTest, PowerLossExposesAcknowledgementBeforeSync) {
     EXPECT_EQ(std::ranges::count_if(cluster.replicas, has_last_account) < 2, is_planted);
   }
   plant_bug("");
+}
+
+// The log is kept from the older of two checkpoints, and the manual states about 400 MiB for it.
+TEST(CheckpointIntervalTest, LargeStateKeepsTheLogWithinItsStatedSize) {
+  constexpr std::uint64_t default_interval_mib = 64;
+  EXPECT_EQ(count_static_intervals(std::uint64_t{100} << 20U), 1U);
+  EXPECT_LE(2 * (1 + count_static_intervals(std::uint64_t{2} << 30U)) * default_interval_mib, 400U);
 }
 
 }  // namespace
