@@ -44,7 +44,8 @@ class DumpReplay {
     checkpoint_indexes_.erase(0);  // It holds only the initial membership.
   }
 
-  Authority replay_log(std::uint64_t replica_id) && {
+  Authority replay_log(std::uint64_t replica_id, Authority initial_state) && {
+    authority_ = std::move(initial_state);
     storage::SegmentReader reader(file_system_, directories_, replica_id);
     storage::LogContents contents = reader.scan_log();
     if (!checkpoint_indexes_.empty()) {
@@ -189,7 +190,8 @@ class DumpReplay {
 
 Authority replay_directory(storage::FileSystem& file_system, const DumpSource& source,
                            bool expands_slices, const EntryVisitor& visit_entry,
-                           const RecordObserver& observe_record = {}) {
+                           const RecordObserver& observe_record = {},
+                           Authority initial_state = {}) {
   const storage::DataDirectory directory(file_system,
                                          {source.data_directory, source.archive_directory});
   if (!directory.has_replica_files()) {
@@ -198,7 +200,7 @@ Authority replay_directory(storage::FileSystem& file_system, const DumpSource& s
   const std::uint64_t replica_id = directory.read_identity().replica_id;
   return DumpReplay(file_system, directory.get_history_directories(replica_id),
                     source.archive_directory, expands_slices, visit_entry, observe_record)
-      .replay_log(replica_id);
+      .replay_log(replica_id, std::move(initial_state));
 }
 
 void require_written(bool is_written) {
@@ -228,11 +230,12 @@ void read_dump(storage::FileSystem& file_system, const DumpSource& source,
 }
 
 ReplayedLog replay_stored_log(storage::FileSystem& file_system, const DumpSource& source,
-                              const RecordObserver& observe_record) {
+                              const RecordObserver& observe_record, Authority initial_state) {
   ReplayedLog log;
   log.authority = replay_directory(
       file_system, source, /*expands_slices=*/false,
-      [&](const proto::DumpEntry& entry) { log.last_term = Term{entry.term()}; }, observe_record);
+      [&](const proto::DumpEntry& entry) { log.last_term = Term{entry.term()}; }, observe_record,
+      std::move(initial_state));
   return log;
 }
 

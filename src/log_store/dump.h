@@ -39,10 +39,12 @@ struct ReplayedLog {
 using RecordObserver =
     std::function<void(const ShardMetadata&, const proto::Record&, const ApplyResult&)>;
 
-// Returns the state after the last element of read_dump, and throws like it.
+// Returns the state after the last element of read_dump, and throws like it. The replay starts
+// after `initial_state`, which must be a state of this log, and may precede its checkpoints.
 [[nodiscard]] ReplayedLog replay_stored_log(storage::FileSystem& file_system,
                                             const DumpSource& source,
-                                            const RecordObserver& observe_record = {});
+                                            const RecordObserver& observe_record = {},
+                                            Authority initial_state = {});
 
 // Writes the elements of read_dump. Also throws std::runtime_error if `output` fails.
 void write_dump(storage::FileSystem& file_system, const DumpSource& source, DumpFormat format,

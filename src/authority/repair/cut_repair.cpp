@@ -177,7 +177,7 @@ RepairedCut repair_cut(std::span<const AuthoritySnapshot> shards,
   const bool reads_logs = read_logs && !cut.gaps.empty();
   TransferRepair transfers(shards, reads_logs ? read_logs() : std::vector<TransferLog>());
   GoodsLedger ledger;
-  const bool checks_totals = reads_logs && transfers.add_unmatched_entries(ledger);
+  const bool checks_totals = reads_logs && transfers.add_unmatched_entries(ledger, cut.losses);
   if (checks_totals) ledger.add_states(cut.states, GoodsLedger::Source::surviving);
   const Arrivals arrivals = transfers.collect_lost_imports(cut.losses);
   transfers.erase_sent_messages(cut.states, cut.losses);
@@ -189,12 +189,7 @@ RepairedCut repair_cut(std::span<const AuthoritySnapshot> shards,
   transfers.debit_senders(cut.states, cut.losses);
   erase_dropped_items(cut.states, arrivals, cut.kept_effects.created_items);
   remove_executed_commands(cut.states, cut.kept_effects, imported_message_ids, cut.losses);
-  if (checks_totals) {
-    std::move(ledger).reconcile_goods(cut.states, cut.losses);
-  } else if (reads_logs) {
-    cut.losses.emplace_back(
-        "the totals of money and units are not checked, because the logs lack a transfer");
-  }
+  if (checks_totals) std::move(ledger).reconcile_goods(cut.states, cut.losses);
   if (cut.gaps.empty() && cut.losses.empty()) {
     std::ranges::transform(shards, cut.states.begin(), &AuthoritySnapshot::to_packed_proto);
   } else {

@@ -22,6 +22,7 @@ struct KeptEffects {
   std::vector<std::string> payloads;       // Of the messages that are not returned.
   std::set<std::uint64_t> root_ids;        // Of the groups.
   std::vector<CreatedItem> created_items;
+  bool is_incomplete = false;  // The logs may no longer have a sending of sending_shards.
 };
 
 }  // namespace nimbara

@@ -188,7 +188,8 @@ bool TransferRepair::is_import_lost(ShardId source, const proto::ForwardedMessag
   return has_other_entry(logs_[to_number(destination)].received[source].messages, forwarded);
 }
 
-bool TransferRepair::add_unmatched_entries(GoodsLedger& ledger) {
+bool TransferRepair::add_unmatched_entries(GoodsLedger& ledger, std::vector<std::string>& repairs) {
+  bool is_complete = true;
   for (ShardId source{}; to_number(source) < shards_.size(); source = get_successor(source)) {
     for (ShardId destination{}; to_number(destination) < shards_.size();
          destination = get_successor(destination)) {
@@ -203,11 +204,20 @@ bool TransferRepair::add_unmatched_entries(GoodsLedger& ledger) {
       if (!add_route_entries(sent.groups, received.groups, groups, ledger) ||
           !add_route_entries(sent.messages, received.messages,
                              {outbox.last_forwarded(), inbox.last_imported()}, ledger)) {
-        return false;
+        repairs.push_back(fmt::format(
+            "the stored logs don't reach back to every lost transfer from shard {} to shard {}, so "
+            "any object, item or money of those may be lost, and the totals are not checked",
+            to_number(source), to_number(destination)));
+        is_complete = false;
+        if (inbox.last_imported() > outbox.last_forwarded() ||
+            groups.last_imported > groups.last_sent ||
+            groups.later_imported.upper_bound(groups.last_sent) != groups.later_imported.end()) {
+          unread_source_shards_.insert(to_number(source));
+        }
       }
     }
   }
-  return true;
+  return is_complete;
 }
 
 // Returns whether lost records have sent each root of `group` to a shard that has imported it.
@@ -410,7 +420,8 @@ std::vector<KeptEffects::CreatedItem> TransferRepair::list_created_items(
 }
 
 KeptEffects TransferRepair::list_kept_effects() const {
-  KeptEffects effects;
+  KeptEffects effects{.sending_shards = unread_source_shards_,
+                      .is_incomplete = !unread_source_shards_.empty()};
   for (std::uint32_t shard = 0; shard < lost_sendings_.size(); ++shard) {
     const LostSendings& lost = lost_sendings_[shard];
     if (!lost.messages.empty() || !lost.root_epochs.empty()) effects.sending_shards.insert(shard);

@@ -35,7 +35,7 @@ class TransferRepair {
 
   // Adds the entries that were only sent or only imported. Returns false if a log lacks one of
   // them.
-  [[nodiscard]] bool add_unmatched_entries(GoodsLedger& ledger);
+  [[nodiscard]] bool add_unmatched_entries(GoodsLedger& ledger, std::vector<std::string>& repairs);
   [[nodiscard]] Arrivals collect_lost_imports(std::vector<std::string>& repairs);
   // Drops the pending messages that lost records have sent on, or whose target they have.
   void erase_sent_messages(std::span<proto::ShardState> states, std::vector<std::string>& repairs);
@@ -85,6 +85,7 @@ class TransferRepair {
   std::vector<LostSendings> lost_sendings_;  // By source.
   // The lost sendings whose amounts the surviving records have taken from their senders.
   std::set<std::uint64_t> paid_message_ids_;
+  std::set<std::uint32_t> unread_source_shards_;  // Some of their lost sendings may be trimmed.
 };
 
 }  // namespace nimbara

@@ -34,7 +34,7 @@ bool may_have_kept_goods(const proto::Action& action, const KeptEffects& effects
                                                 &KeptEffects::CreatedItem::type_name) > 0;
   return !action.has_staff() || has_kept_item ||
          ((command.has_mint() || command.has_restore()) &&
-          (effects.root_ids.contains(action.target()) ||
+          (effects.is_incomplete || effects.root_ids.contains(action.target()) ||
            effects.root_ids.contains(command.restore().recipient())));
 }
 

@@ -1,9 +1,14 @@
 #include "operations/backup/replica_reader.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <ranges>
 
 #include "authority/state/cut_verification.h"
 #include "log_store/dump.h"
+#include "log_store/replica_storage.h"
+#include "operations/history/service/indexer.h"
 #include "protocol/codec/districts.h"
 #include "storage/data_directory.h"
 
@@ -50,6 +55,75 @@ std::optional<StoppedReplica> read_replica(storage::FileSystem& file_system,
   }
 }
 
+using LeaderStarts = decltype(ShardMetadata::leader_starts);
+
+// Returns an index up to which the log with `starts` has the records of `selected`. The end of an
+// earlier leadership may be unsaved, so it does not count.
+LogIndex find_common_index(const ShardMetadata& selected, const LeaderStarts& starts) {
+  LogIndex last_index = selected.index;
+  for (const auto& start : starts | std::views::reverse) {
+    if (start.first == LogIndex{}) break;
+    const auto common = selected.leader_starts.find(start.first);
+    if (common != selected.leader_starts.end() && *common == start)
+      return std::next(common) == selected.leader_starts.end() ? last_index : start.first;
+    last_index = std::min(last_index, LogIndex{to_number(start.first) - 1});
+  }
+  return {};
+}
+
+// A replica retains entries from before its checkpoints for the history, whose own checkpoint is
+// the only state on which they can be replayed. Returns no value unless that is a state of the log
+// with `lineage`, and precedes first_index.
+std::optional<Authority> read_history_state(storage::FileSystem& file_system,
+                                            const storage::Path& file, std::uint64_t log_id,
+                                            const proto::LogLineage& lineage,
+                                            LogIndex first_index) try {
+  if (!std::filesystem::exists(file)) return std::nullopt;
+  const history::SavedCheckpoint checkpoint = history::read_checkpoint(file_system, file);
+  if (checkpoint.log_id != log_id || get_successor(checkpoint.index) >= first_index)
+    return std::nullopt;
+  Authority state(parse_shard_state(checkpoint.state, checkpoint.index));
+  const proto::LogLineage& known = state.get_metadata().lineage;
+  if (history::is_cursor_replaced({log_id, checkpoint.index, known.last_record().wall_time_us()},
+                                  known, lineage))
+    return std::nullopt;
+  return state;
+} catch (const std::runtime_error& error) {
+  spdlog::warn("the repair does not use {}: {}", file.string(), error.what());
+  return std::nullopt;
+}
+
+// The selected replica may have started from a snapshot, or have trimmed more than the others.
+TransferLog read_transfer_log(storage::FileSystem& file_system, std::span<const LogPrefix> prefixes,
+                              const storage::Path& history_file,
+                              const InterruptionCheck& check_interruption) {
+  TransferLog log;
+  LogIndex first_index{UINT64_MAX};
+  const auto add_records = [&](const LogPrefix& prefix, Authority initial_state) {
+    if (check_interruption) check_interruption();
+    const auto lock = storage::DataDirectory(file_system, {prefix.directory}).acquire_lock();
+    const auto add_record = [&](const ShardMetadata& metadata, const auto&... arguments) {
+      if (metadata.index > prefix.last_index) return;
+      first_index = std::min(first_index, metadata.index);
+      log.add_record(metadata, arguments...);
+    };
+    return replay_stored_log(file_system, {prefix.directory}, add_record, std::move(initial_state))
+        .authority.get_metadata()
+        .lineage;
+  };
+  const proto::LogLineage lineage = add_records(prefixes.front(), {});
+  for (const LogPrefix& prefix : prefixes.subspan(1)) {
+    if (first_index > LogIndex{1}) add_records(prefix, {});
+  }
+  const std::uint64_t log_id =
+      storage::DataDirectory(file_system, {prefixes.front().directory}).read_identity().cluster_id;
+  for (const LogPrefix& prefix : prefixes) {
+    if (auto state = read_history_state(file_system, history_file, log_id, lineage, first_index))
+      add_records(prefix, *std::move(state));
+  }
+  return log;
+}
+
 }  // namespace
 
 StoppedShards read_stopped_shards(storage::FileSystem& file_system, const storage::Path& data_root,
@@ -60,6 +134,7 @@ StoppedShards read_stopped_shards(storage::FileSystem& file_system, const storag
       paths.insert(entry.path());
   }
   std::map<std::uint32_t, StoppedReplica> newest_replicas;
+  std::map<std::uint32_t, std::map<storage::Path, LeaderStarts>> leader_starts;  // By shard.
   std::size_t shard_count = 1;
   for (const storage::Path& path : paths) {
     if (check_interruption) check_interruption();
@@ -67,6 +142,7 @@ StoppedShards read_stopped_shards(storage::FileSystem& file_system, const storag
     if (!replica) continue;
     const proto::WorldDefinition& definition = *replica->state.metadata.definition;
     shard_count = std::max(shard_count, get_shard_count(definition));
+    leader_starts[definition.shard()][path] = replica->state.metadata.leader_starts;
     StoppedReplica& newest = newest_replicas[definition.shard()];
     if (newest.cluster_id != 0 && newest.cluster_id != replica->cluster_id) {
       throw std::runtime_error(fmt::format("{} and {} have shard {} of different clusters",
@@ -86,23 +162,30 @@ StoppedShards read_stopped_shards(storage::FileSystem& file_system, const storag
       throw std::runtime_error(
           fmt::format("{} has no data directory of shard {}", data_root.string(), shard));
     }
-    shards.states.push_back(std::move(newest_replicas.at(shard).state));
-    shards.directories.push_back(newest_replicas.at(shard).path);
+    StoppedReplica& newest = newest_replicas.at(shard);
+    std::vector<LogPrefix>& logs = shards.logs.emplace_back();
+    logs.push_back({newest.path, newest.state.metadata.index});
+    for (const auto& [path, starts] : leader_starts.at(shard)) {
+      if (path != newest.path)
+        logs.push_back({path, find_common_index(newest.state.metadata, starts)});
+    }
+    shards.states.push_back(std::move(newest.state));
   }
   return shards;
 }
 
 std::vector<TransferLog> read_transfer_logs(storage::FileSystem& file_system,
-                                            std::span<const storage::Path> directories,
+                                            std::span<const std::vector<LogPrefix>> logs,
+                                            const storage::Path& history_directory,
                                             const InterruptionCheck& check_interruption) {
-  std::vector<TransferLog> logs;
-  for (const storage::Path& path : directories) {
-    if (check_interruption) check_interruption();
-    const auto lock = storage::DataDirectory(file_system, {path}).acquire_lock();
-    std::ignore = replay_stored_log(
-        file_system, {path}, std::bind_front(&TransferLog::add_record, &logs.emplace_back()));
+  std::vector<TransferLog> transfers;
+  for (const std::vector<LogPrefix>& prefixes : logs) {
+    const auto shard = static_cast<ShardId>(transfers.size());
+    transfers.push_back(read_transfer_log(file_system, prefixes,
+                                          history::get_checkpoint_file(history_directory, shard),
+                                          check_interruption));
   }
-  return logs;
+  return transfers;
 }
 
 }  // namespace nimbara::backup

@@ -7,10 +7,16 @@
 
 namespace nimbara::backup {
 
+// The records of a data directory that equal those of its shard's selected log.
+struct LogPrefix {
+  storage::Path directory;
+  LogIndex last_index{};
+};
+
 // Both lists are indexed by shard.
 struct StoppedShards {
   std::vector<AuthoritySnapshot> states;
-  std::vector<storage::Path> directories;
+  std::vector<std::vector<LogPrefix>> logs;  // The selected one is first.
 };
 
 // Returns the state at the end of the log that has served the latest record, among the
@@ -20,8 +26,9 @@ struct StoppedShards {
                                                 const storage::Path& data_root,
                                                 const InterruptionCheck& check_interruption);
 
+// `logs` is StoppedShards::logs. `history_directory` need not exist.
 [[nodiscard]] std::vector<TransferLog> read_transfer_logs(
-    storage::FileSystem& file_system, std::span<const storage::Path> directories,
-    const InterruptionCheck& check_interruption);
+    storage::FileSystem& file_system, std::span<const std::vector<LogPrefix>> logs,
+    const storage::Path& history_directory, const InterruptionCheck& check_interruption);
 
 }  // namespace nimbara::backup

@@ -311,17 +311,17 @@ bool may_be_history_error(const std::exception& error) {
 RestoreResult restore_point(storage::FileSystem& file_system,
                             const std::vector<BackupChain>& chains, const RestorePoint& point,
                             const RestoreOptions& options, const Deployment& deployment,
-                            const std::function<void()>& report_losses) {
+                            const std::function<void(const RestoreResult&)>& report_losses) {
   for (std::set<storage::Path> unusable_paths;;) {
     std::optional<std::size_t> history_index;
     try {
       RestoreResult result;
       create_cluster_directory(
           options.directory, deployment, [&](const ClusterDirectory& directory) {
-            report_losses();
             history_index = find_history_chain(chains, point.chain_index, unusable_paths);
             result = write_cluster_data(file_system, chains, point, history_index, options,
                                         directory, deployment);
+            report_losses(result);
           });
       return result;
     } catch (const std::exception& error) {
@@ -417,18 +417,20 @@ RestoreResult write_repaired_data(storage::FileSystem& file_system, RepairedCut 
 RestoreResult restore_cluster(const RestoreOptions& options) {
   storage::PosixFileSystem file_system;
   RestoreResult result;
-  std::optional<std::int64_t> reported_time_us;
   const auto restore_chains = [&](const std::vector<BackupChain>& chains) {
     const RestorePoint point = select_restore_point(chains, options.time_us);
     const std::vector<BackupReader>& files = chains[point.chain_index].files;
     std::ignore = options.read_erasures();  // It may throw, which should precede the replay.
     const Deployment deployment = options.make_deployment(point.last_indexes.size());
-    result = restore_point(file_system, chains, point, options, deployment, [&] {
-      const std::int64_t time_us =
-          options.time_us ? *options.time_us : read_complete_time_us(files);
-      if (std::exchange(reported_time_us, time_us) != time_us)
-        options.report_losses({.cut_time_us = time_us});
-    });
+    // With clock skew, a consistent cut ends before the requested time. Only the replay shows
+    // where.
+    result = restore_point(
+        file_system, chains, point, options, deployment, [&](const RestoreResult& replayed) {
+          options.report_losses(
+              {.cut_time_us =
+                   std::min(replayed.time_us,
+                            options.time_us ? *options.time_us : read_complete_time_us(files))});
+        });
   };
   read_intact_chains(file_system, options.source, options.check_interruption, restore_chains);
   return result;
@@ -444,7 +446,9 @@ RestoreResult restore_from_replicas(const RestoreOptions& options) {
   std::ranges::transform(shards, end_times_us.begin(), get_last_served_time_us,
                          &AuthoritySnapshot::metadata);
   RepairedCut cut = repair_cut(shards, [&] {
-    return read_transfer_logs(file_system, stopped.directories, options.check_interruption);
+    return read_transfer_logs(file_system, stopped.logs,
+                              history::get_history_directory(options.source),
+                              options.check_interruption);
   });
   repair_game_state(*shards.front().metadata.definition, cut);
   shards.clear();  // Frees a copy of the city.

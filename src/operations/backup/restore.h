@@ -26,7 +26,7 @@ struct RestoreOptions {
   bool lifts_later_restrictions = false;
   std::optional<std::size_t> shard_count;  // Without it, the districts stay as they are.
   InterruptionCheck check_interruption;
-  // Called before any data is written.
+  // Called before the new cluster directory is complete.
   std::function<void(const RestoreLosses&)> report_losses = [](const RestoreLosses&) {};
   // Called once the source is known to be restorable.
   std::function<history::ErasureList()> read_erasures = [] { return history::ErasureList(); };

@@ -45,6 +45,20 @@ void add_world_keys(const World& world, std::int64_t time_us, HistoryWriter& wri
 
 }  // namespace
 
+std::filesystem::path get_checkpoint_file(const std::filesystem::path& directory, ShardId shard) {
+  return directory / fmt::format("shard-{}.checkpoint", to_number(shard));
+}
+
+SavedCheckpoint read_checkpoint(storage::FileSystem& file_system,
+                                const std::filesystem::path& file) {
+  std::string bytes = storage::read_file(file_system, file);
+  std::string_view body = storage::decode_envelope(checkpoint_magic, bytes, file.native());
+  const auto log_id = storage::take_integer<std::uint64_t>(body);
+  const auto index = storage::take_integer<LogIndex>(body);
+  bytes.erase(0, body.data() - bytes.data()).resize(body.size());
+  return {log_id, index, std::move(bytes)};
+}
+
 bool is_cursor_replaced(const ShardCursor& cursor, const proto::LogLineage& known,
                         const proto::LogLineage& lineage) {
   const std::uint64_t index = to_number(cursor.log_index);
@@ -78,13 +92,10 @@ Indexer::Indexer(storage::FileSystem& file_system, std::filesystem::path directo
 void Indexer::load_checkpoints() {
   for (const auto& [shard, cursor] : cursors_) {
     state_.get_shard(shard).log_id = cursor.log_id;
-    const std::filesystem::path file = get_checkpoint_file(shard);
+    const std::filesystem::path file = get_checkpoint_file(directory_, shard);
     if (!std::filesystem::exists(file)) continue;
     try {
-      const std::string bytes = storage::read_file(file_system_, file);
-      std::string_view body = storage::decode_envelope(checkpoint_magic, bytes, file.native());
-      const auto log_id = storage::take_integer<std::uint64_t>(body);
-      const auto index = storage::take_integer<LogIndex>(body);
+      const auto [log_id, index, body] = read_checkpoint(file_system_, file);
       if (log_id != cursor.log_id || index > cursor.log_index) {
         throw storage::DamageError(file.string() + " is newer than the database or of another log");
       }
@@ -234,7 +245,7 @@ std::function<WrittenCheckpoint()> Indexer::start_checkpoint(ShardId shard) {
   commit();
   shards_[shard].applied_byte_count = 0;
   shards_[shard].has_raft_entry = false;
-  return [&file_system = file_system_, file = get_checkpoint_file(shard), shard,
+  return [&file_system = file_system_, file = get_checkpoint_file(directory_, shard), shard,
           log_id = state.log_id, index = state.get_index(),
           snapshot = std::make_shared<AuthoritySnapshot>(state.authority.take_snapshot())] {
     std::string prefix;
@@ -279,10 +290,6 @@ void Indexer::switch_log(ShardId shard, std::uint64_t log_id, std::string_view s
   install_state(shard, index, state);
   cursors_[shard].log_id = state_.get_shard(shard).log_id = log_id;
   write_checkpoint(shard);
-}
-
-std::filesystem::path Indexer::get_checkpoint_file(ShardId shard) const {
-  return directory_ / fmt::format("shard-{}.checkpoint", to_number(shard));
 }
 
 void Indexer::install_state(ShardId shard, LogIndex index, std::string_view bytes) {

@@ -14,6 +14,18 @@ namespace nimbara::history {
 [[nodiscard]] bool is_cursor_replaced(const ShardCursor& cursor, const proto::LogLineage& known,
                                       const proto::LogLineage& lineage);
 
+struct SavedCheckpoint {
+  std::uint64_t log_id = 0;
+  LogIndex index{};
+  std::string state;
+};
+
+[[nodiscard]] std::filesystem::path get_checkpoint_file(const std::filesystem::path& directory,
+                                                        ShardId shard);
+// Throws storage::DamageError for a damaged file.
+[[nodiscard]] SavedCheckpoint read_checkpoint(storage::FileSystem& file_system,
+                                              const std::filesystem::path& file);
+
 struct WrittenCheckpoint {
   ShardId shard{};
   LogIndex index{};
@@ -86,7 +98,6 @@ class Indexer final : public LogConsumer {
     bool has_raft_entry = false;
   };
 
-  [[nodiscard]] std::filesystem::path get_checkpoint_file(ShardId shard) const;
   void handle_new_state(ShardId shard);
   void install_state(ShardId shard, LogIndex index, std::string_view bytes);
   void check_last_record(ShardId shard, const proto::Record& record);

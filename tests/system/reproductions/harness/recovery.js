@@ -1,6 +1,8 @@
 // The forced recovery of docs/operations/operations.md after the loss of two disks.
+import { randomBytes } from "node:crypto";
 import fs from "node:fs";
 import { sleep } from "../../../audit/support.js";
+import { callAction } from "./players.js";
 import { Cluster, allocateAddress, requireCommand } from "./cluster.js";
 
 // The survivor lacks the records of `writeRecords`, unless `isLossless` is set.
@@ -60,4 +62,15 @@ export async function startWithLaggingReplica() {
     await cluster.waitForVoters(0, index, index + 1);
   }
   return { cluster, client };
+}
+
+// Call it in `configureProcesses`. The replicas of `shard` and the history get 1/256 of their default sizes.
+export function shrinkLog(cluster, shard) {
+  const options = ["--segment-size", 65_536, "--checkpoint-interval", 262_144, "--retained-log-size", 786_432, "--reader-log-size", 8_388_608];
+  for (const name of cluster.listReplicaNames(shard)) cluster.commandLines.get(name).push(...options);
+  fs.appendFileSync(`${cluster.directory}/cluster.toml`, '[history]\ncheckpoint_interval = "256KiB"\n');
+}
+
+export async function growLog(client, kibCount) {
+  for (let index = 0; index < kibCount / 8; ++index) await callAction(client, "ping", randomBytes(4000).toString("hex"));
 }
