@@ -42,3 +42,5 @@
   `two_slow_nodes_exchange_takeovers.js` has its limit of 5 s again.
 - **Cost.** The window at most doubles per round trip, so a grant of 6 MB needs about six. The leader keeps a hash set of the unsent roots. A message to a
   player, such as a payment, is still delivered only when its node's queue is empty.
+- **Large objects last.** An independent model tester found that a slow successor stays if its grant's large objects come last, because the remaining time is extrapolated by
+  the number of objects. An action on the last one waited 16 s. It now overtakes, and waited 1.1 s in one run. The estimate is unchanged.

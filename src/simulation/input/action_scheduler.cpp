@@ -1,7 +1,6 @@
 #include "simulation/input/action_scheduler.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "core/check.h"
 #include "core/limits.h"
@@ -12,22 +11,26 @@ namespace nimbara::simulation {
 namespace {
 
 constexpr Duration examination_interval = 100ms;
+constexpr Duration max_backlog_pause = 250ms;
 constexpr std::size_t max_type_count = 4'096;  // Clients choose the names.
-// Before an action of a burst is overdue, the burst's arrivals have decayed to under 1%.
-constexpr Duration growth_time_constant = input_timing.max_queue_delay / 5;
+// The arrivals of a shorter burst have left it before any of its actions is overdue.
+constexpr Duration growth_window = input_timing.max_queue_delay / 2;
 
 }  // namespace
 
 void ActionScheduler::start_poll(Instant now) {
   spent_time_ = {};
-  const Duration interval = now - std::exchange(poll_time_, now);
-  if (has_deferred_actors() && idle_time_ != Instant{}) {
-    recent_growth_ *= std::exp(-to_seconds(interval) / to_seconds(growth_time_constant));
+  poll_time_ = now;
+  if ((has_deferred_actors() || now < pause_end_time_) && idle_time_ != Instant{}) {
+    growth_samples_.emplace_back(now, growth_);
+    for (; growth_samples_.front().first < now - growth_window; growth_samples_.pop_front())
+      former_growth_ = growth_samples_.front().second;
     return;
   }
   idle_time_ = now;
   overload_end_time_ = {};
-  recent_growth_ = 0;
+  former_growth_ = growth_;
+  growth_samples_.clear();
   shedding_end_time_ = {};
   if (histories_.empty()) return;
   histories_ = {};
@@ -35,7 +38,8 @@ void ActionScheduler::start_poll(Instant now) {
 }
 
 void ActionScheduler::record_completion(ObjectId actor, std::size_t type_hash, Duration duration) {
-  --recent_growth_;
+  --growth_;
+  if (actor == waiting_actor_) pause_end_time_ = {};
   if (poll_time_ == idle_time_) return;
   auto& [times, latest_type_hash, latest_run_duration] = histories_[actor];
   if (times.size() == max_action_window) times.erase(times.begin());
@@ -55,10 +59,16 @@ void ActionScheduler::record_run(ObjectId actor, Duration duration) {
   turn_.spent_time += duration;
 }
 
+void ActionScheduler::record_wait(ObjectId actor) {
+  if (actor != turn_.actor) return;
+  waiting_actor_ = actor;
+  pause_end_time_ = poll_time_ + max_backlog_pause;
+}
+
 // The actions that remain at the end of a sustained overload are no burst.
 void ActionScheduler::record_refusal(Duration duration) {
   spent_time_ += duration;
-  if (recent_growth_ > 0) shedding_end_time_ = poll_time_ + 2 * input_timing.max_queue_delay;
+  if (is_growing()) shedding_end_time_ = poll_time_ + 2 * input_timing.max_queue_delay;
 }
 
 bool ActionScheduler::admit_actor(ObjectId actor) {
@@ -85,23 +95,29 @@ void ActionScheduler::record_queue_delay(Duration delay) {
     overload_end_time_ = poll_time_ + input_timing.dilation_queue_delay;
 }
 
+// The first action of a type runs, to show its cost.
+Duration ActionScheduler::estimate_duration(ObjectId actor, std::size_t type_hash) const {
+  const auto history = histories_.find(actor);
+  if (history != histories_.end() && history->second.latest_type_hash == type_hash)
+    return history->second.latest_run_duration;
+  const auto type = type_durations_.find(type_hash);
+  return type == type_durations_.end() ? Duration{} : type->second;
+}
+
 // An actor that needs less than an equal share of the time waits only because a round is long. One
 // that sends more than its turns serve is above its share. A burst has no recent arrivals, and is
 // served whole. One actor's counts can't resolve rates that differ by less than two actions per
 // period, nor a period without a turn, so the growth of the whole backlog decides then.
 ActionScheduler::Decision ActionScheduler::decide_late_action(const LateAction& action) const {
-  // The first action of a type runs, to show its cost.
-  const auto type = type_durations_.find(action.type_hash);
-  Duration duration = type == type_durations_.end() ? Duration{} : type->second;
   std::int64_t run_count = 0;
   if (const auto entry = histories_.find(action.actor); entry != histories_.end()) {
-    const auto& [times, latest_type_hash, latest_run_duration] = entry->second;
+    const std::vector<Instant>& times = entry->second.completion_times;
     run_count = times.end() - std::ranges::lower_bound(times, poll_time_ - action.period);
-    if (latest_type_hash == action.type_hash) duration = latest_run_duration;
   }
-  const Duration demand = (run_count + action.arrival_count + 1) * duration;
+  const Duration demand =
+      (run_count + action.arrival_count + 1) * estimate_duration(action.actor, action.type_hash);
   if (demand * (std::ssize(deferred_ids_) + 1) < action.period) return Decision::run;
-  const bool is_sustained = recent_growth_ > 0 || poll_time_ < shedding_end_time_;
+  const bool is_sustained = is_growing() || poll_time_ < shedding_end_time_;
   const bool is_above_share = (run_count > 0 && action.arrival_count > run_count + 1) ||
                               (is_sustained && action.arrival_count >= run_count);
   return is_above_share && action.is_refusable ? Decision::refuse : Decision::await_turn;

@@ -85,8 +85,9 @@ class InputProcessor {
   void accept_action(const Object& character, Controller& controller, proto::Input& input);
   void run_actions(ObjectId id, Controller& controller, const proto::TargetReply* reply,
                    bool is_admitted = false);
+  void examine_deferred_actors();
   [[nodiscard]] Duration get_queue_delay(const proto::Input::Action& action) const;
-  // For the character's first action, before it starts.
+  // For the character's first action, before each of its runs.
   [[nodiscard]] ActionScheduler::Decision decide_shedding(ObjectId id,
                                                           const Controller& controller);
   // Returns whether the first action of a locked character has timed out.

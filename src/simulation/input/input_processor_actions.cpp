@@ -58,6 +58,11 @@ std::size_t hash_action_type(const proto::Action& action) {
                              : static_cast<std::size_t>(action.type_case());
 }
 
+std::size_t hash_action_type(ObjectId actor, const proto::Input::Action& action) {
+  return hash_action_type(
+      game::parse_action(actor, action.action(), action.is_privileged()).action);
+}
+
 // Sets parsed.refusal and returns true if the actor's next action has timed out.
 bool refuse_if_overdue(ActionWaitTracker& tracker, ObjectId actor, game::ParsedAction& parsed) {
   if (!tracker.has_timed_out(actor)) return false;
@@ -91,20 +96,32 @@ void InputProcessor::retry_waiting_actions() {
     const ObjectId id = (wait++)->first;
     run_actions(id, controllers_.at(id), nullptr);
   }
+  examine_deferred_actors();
   for (const ObjectId id : scripts_.get_actions().poll_jobs())
-    run_actions(id, controllers_.at(id), nullptr, /*is_admitted=*/true);
+    run_actions(id, controllers_.at(id), nullptr);
   for (const ObjectId id : wait_tracker_.poll())
     run_actions(id, controllers_.at(id), nullptr, /*is_admitted=*/true);
   prefetcher_.poll();
-  // A round of turns may last longer than an action may wait.
-  for (const ObjectId id : scheduler_.collect_actors_to_examine()) {
-    if (const auto entry = controllers_.find(id); entry != controllers_.end())
-      run_actions(id, entry->second, nullptr);
-    if (scheduler_.is_budget_spent()) return scheduler_.repeat_examination();
-  }
   while (const std::optional<ObjectId> id = scheduler_.take_deferred_actor()) {
     if (const auto entry = controllers_.find(*id); entry != controllers_.end())
       run_actions(*id, entry->second, nullptr, /*is_admitted=*/true);
+  }
+}
+
+// A round of turns may last longer than an action may wait. The cheapest actions go first, because
+// toward the end of a burst all of its actions may skip the queue.
+void InputProcessor::examine_deferred_actors() {
+  std::vector<std::pair<Duration, ObjectId>> actors;
+  for (const ObjectId id : scheduler_.collect_actors_to_examine()) {
+    const auto entry = controllers_.find(id);
+    if (entry == controllers_.end() || entry->second.actions.empty()) continue;
+    const proto::Input::Action& action = entry->second.actions.begin()->second.action();
+    actors.emplace_back(scheduler_.estimate_duration(id, hash_action_type(id, action)), id);
+  }
+  std::ranges::stable_sort(actors, {}, &std::pair<Duration, ObjectId>::first);
+  for (const auto& [duration, id] : actors) {
+    run_actions(id, controllers_.at(id), nullptr);
+    if (scheduler_.is_budget_spent()) return scheduler_.repeat_examination();
   }
 }
 
@@ -203,10 +220,12 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     if (action.sequence() != character.data->input().last_action_sequence() + 1) return;
     const bool is_locked = writer_.is_locked(character);
     if (is_locked && !await_unlock(id, controller)) return suspend_wait(id);
-    const bool has_started = waits_.contains(id) || scripts_.get_actions().has_waiting_action(id);
-    const Decision decision = has_started ? Decision::await_turn : decide_shedding(id, controller);
+    // Each run of a handler needs a turn, because any of them may be the costly one.
+    const bool is_waiting =
+        waits_.contains(id) || scripts_.get_jobs().is_blocked(JobType::action, id);
+    const Decision decision = is_waiting ? Decision::await_turn : decide_shedding(id, controller);
     const bool skips_turn = decision != Decision::await_turn && !scheduler_.is_budget_spent();
-    if (!is_admitted && !has_started && !skips_turn && !scheduler_.admit_actor(id)) return;
+    if (!is_admitted && !is_waiting && !skips_turn && !scheduler_.admit_actor(id)) return;
     const bool is_shed = decision == Decision::refuse;
     game::ParsedAction parsed =
         action.is_rate_limited() || is_shed
@@ -231,6 +250,7 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     is_shed ? scheduler_.record_refusal(duration) : scheduler_.record_run(id, duration);
     if (!is_executed) {
       if (!scripts_.get_actions().has_waiting_action(id)) return;
+      if (!is_waiting) scheduler_.record_wait(id);
       if (scripts_.get_actions().is_awaiting_party(id)) prefetcher_.start_prefetch(id);
       wait_tracker_.start_wait(id, action.sequence());
       if (wait_tracker_.has_timed_out(id)) continue;  // Under its former owners.
@@ -258,23 +278,22 @@ Duration InputProcessor::get_queue_delay(const proto::Input::Action& action) con
 // refusal then bounds the waits. Operators pace their own actions.
 Decision InputProcessor::decide_shedding(ObjectId id, const Controller& controller) {
   const proto::Input::Action& action = controller.actions.begin()->second.action();
-  if (action.is_privileged() || scheduler_.get_backlog_duration() == Duration{})
-    return Decision::await_turn;
+  if (scheduler_.get_backlog_duration() == Duration{}) return Decision::await_turn;
   const Duration delay = std::min(get_queue_delay(action), scheduler_.get_backlog_duration());
-  scheduler_.record_queue_delay(delay);
+  if (!action.is_privileged()) scheduler_.record_queue_delay(delay);
   if (delay < input_timing.dilation_queue_delay) return Decision::await_turn;
   const Duration period = delay / 2;
   const auto arrival_count = std::ranges::count_if(controller.actions, [&](const auto& entry) {
     return get_queue_delay(entry.second.action()) < period;
   });
   const bool is_clock_at_floor = step_interval_ >= context_.step_duration * max_slot_count_per_step;
-  return scheduler_.decide_late_action(
-      {.actor = id,
-       .type_hash = hash_action_type(
-           game::parse_action(id, action.action(), /*is_privileged=*/false).action),
-       .period = period,
-       .arrival_count = arrival_count,
-       .is_refusable = is_clock_at_floor && delay >= input_timing.max_queue_delay});
+  return scheduler_.decide_late_action({.actor = id,
+                                        .type_hash = hash_action_type(id, action),
+                                        .period = period,
+                                        .arrival_count = arrival_count,
+                                        .is_refusable = !action.is_privileged() &&
+                                                        is_clock_at_floor &&
+                                                        delay >= input_timing.max_queue_delay});
 }
 
 // Every queued action needs the character, so their timeouts run concurrently.
