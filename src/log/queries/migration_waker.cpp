@@ -43,29 +43,34 @@ Instant MigrationWaker::poll(Instant now) {
 }
 
 bool MigrationWaker::continue_pass(Instant now) {
-  std::vector<ObjectId> ids;
   for (const auto& [encoding, index] : authority_.get_state().indexes.get_indexes()) {
-    if (!index.is_complete || !ids.empty()) continue;
+    if (!index.is_complete) continue;
     std::string& next_key =
         next_keys_.try_emplace(index.schema.type_name(), outdated_key_prefix).first->second;
-    index.keys.visit_keys(std::string(next_key), make_prefix_end(outdated_key_prefix),
+    std::vector<std::string> keys;
+    index.keys.visit_keys(next_key, make_prefix_end(outdated_key_prefix),
                           /*is_descending=*/false, [&](const std::string& key) {
-                            ids.push_back(read_key_id(key));
-                            next_key = key + '\0';
-                            return ids.size() < max_slice_key_count;
+                            keys.push_back(key);
+                            return keys.size() < max_slice_key_count;
                           });
+    for (const std::string& key : keys) {
+      if (is_window_full()) break;
+      wake_if_due(read_key_id(key), now);
+      next_key = key + '\0';
+    }
+    if (!keys.empty()) return true;
   }
-  for (const ObjectId id : ids) {
-    if (is_window_full()) break;  // The next pass has the rest.
-    const auto former = retries_.find(id);
-    const Retry retry = former == retries_.end() ? Retry{} : former->second;
-    if (now < retry.time || !waker_.wake_if_dormant(authority_.get_store().get(id))) continue;
-    const Duration interval = std::clamp(2 * retry.interval, pass_interval, max_retry_interval);
-    retries_[id] = {now + interval, interval};
-    const WokenGroup group{waker_.get_waking_byte_count(id), now};
-    if (woken_groups_.try_emplace(id, group).second) woken_byte_count_ += group.byte_count;
-  }
-  return !ids.empty();
+  return false;
+}
+
+void MigrationWaker::wake_if_due(ObjectId id, Instant now) {
+  const auto former = retries_.find(id);
+  const Retry retry = former == retries_.end() ? Retry{} : former->second;
+  if (now < retry.time || !waker_.wake_if_dormant(authority_.get_store().get(id))) return;
+  const Duration interval = std::clamp(2 * retry.interval, pass_interval, max_retry_interval);
+  retries_[id] = {now + interval, interval};
+  const WokenGroup group{waker_.get_waking_byte_count(id), now};
+  if (woken_groups_.try_emplace(id, group).second) woken_byte_count_ += group.byte_count;
 }
 
 bool MigrationWaker::is_window_full() const {

@@ -24,6 +24,7 @@ class MigrationWaker {
 
   // Returns false if the pass has no further key.
   bool continue_pass(Instant now);
+  void wake_if_due(ObjectId id, Instant now);
   // Returns whether the groups that this has woken leave no capacity for a further one.
   [[nodiscard]] bool is_window_full() const;
   // Removes the groups that are dormant again, or that stay awake for another reason.

@@ -102,9 +102,11 @@ TEST_F(FullShardTest, SimultaneousLoginsStopAtTwiceTheLimit) {
 
 TEST_F(FullShardTest, MigrationLeavesCapacityForLogins) {
   set_content(script::parse_text<proto::Content>(R"(
-    types { name: "character" kind: KIND_PLAYER_CHARACTER version: 1
+    types { name: "character" kind: KIND_PLAYER_CHARACTER version: 2
             fields { name: "rank" type: TYPE_INTEGER }
-            indexes { name: "by_rank" field_names: "rank" } })"));
+            indexes { name: "by_rank" field_names: "rank" } }
+    scripts { name: "main.lua"
+              source: 'nimbara.define_migration("character", 2, function() end)' })"));
   std::array<ObjectId, 12> ids{};
   for (ObjectId& id : ids) id = add_large_items(add_offline_character(0, make_pose(10, 10)));
   constexpr std::size_t state_limit = 1'024 * kibibyte;
@@ -119,7 +121,7 @@ TEST_F(FullShardTest, MigrationLeavesCapacityForLogins) {
   wait_until(
       [&] {
         return std::ranges::all_of(
-            ids, [&](ObjectId id) { return find_object(id)->data->state_version() == 1; });
+            ids, [&](ObjectId id) { return find_object(id)->data->state_version() == 2; });
       },
       60s);
 
