@@ -12,11 +12,16 @@
 - **Tests.** `fixed/handlers/search_misses_change_of_borrowed_object`.
 - **Cost.** Such a search waits for one probe of the feeds.
 
-## Still open
+## The change of another partition
 
-A handler of another partition that reads the transaction's other changes can overtake the return
-(`open/scripts/search_misses_loan_of_other_partition`). Two designs were worked out, but not built:
-
-- Waiting for each lent ghost in the radius misses a teleport into it, and never ends for an object that is lent back to back.
-- Asking every shard for its changed loans, as a query does, is complete. But the feeds must be probed after that answer, so each search
-  after a border crossing or a message would take two rounds over all shards instead of one.
+- **Symptom.** A handler of a third district read a transaction's other changes, and its search still had the car's former
+  colour or position. Those changes had overtaken the loan's return.
+- **Fix.** Once something has arrived that a run reads, its search needs a later query of all shards for their changed loans,
+  including those in transit. It waits until each listed loan that affects it is restored, and then probes the feeds. The searches
+  of a node share these queries (`ChangedLoanTracker`).
+- **Rejected, by reasoning.** Waiting for each lent ghost in the radius misses a teleport into it, and never ends for an object
+  that is lent back to back. Showing the listed state instead of waiting needs the loan's id in the ghost; without it, a second
+  loan revives the change, as above.
+- **Test.** `fixed/handlers/search_misses_loan_of_other_partition`, also with `--move` for a teleport and a deletion.
+- **Cost.** With several shards, the first search after an arrival, a message or a query takes a query's round, with a commit in
+  each shard, before its probe. Like a query, it waits while two shards' leaders are cut off from each other. One shard pays nothing.

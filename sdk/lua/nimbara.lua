@@ -324,8 +324,8 @@ function nimbara.claim_key(object, key) end
 
 ---Returns the visible objects within `radius`, nearest first and without `origin`.
 ---Objects of other nodes are as of their last saved step; read `object` for an exact decision. The
----first call in an area waits for two round trips to every district, and every call waits
----while one of them is silent. Reading an entry's `fields` waits for that object's migration.
+---first call in an area, or after reading from another node, waits for two round trips to every district,
+---and every call waits while one of them is silent. Reading an entry's `fields` waits for that object's migration.
 ---@param origin Object|Position
 ---@param radius number In metres, at most 128.
 ---@param filter? NearbyFilter

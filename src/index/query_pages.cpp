@@ -44,6 +44,19 @@ void replace_lent_data(std::span<const proto::ShardPage> pages, proto::IndexPage
   }
 }
 
+std::uint32_t read_loan_teleport_count(const proto::ObjectData& data) {
+  proto::ServerState state;
+  return state.ParseFromString(data.server_state()) ? state.loan_teleport_count() : 0;
+}
+
+bool has_visible_loan_change(const proto::Object& lent, const proto::Object& copy) {
+  const Object before = from_proto(lent, {std::shared_ptr<void>(), &lent.data()});
+  const Object after = from_proto(copy, {std::shared_ptr<void>(), &copy.data()});
+  return has_visible_change(&before, &after) ||
+         (lent.data().server_state() != copy.data().server_state() &&
+          read_loan_teleport_count(lent.data()) != read_loan_teleport_count(copy.data()));
+}
+
 }  // namespace
 
 proto::IndexEntry make_index_entry(const proto::IndexQuery& query, std::string key,
@@ -64,6 +77,44 @@ std::optional<proto::IndexEntry> make_loan_entry(const proto::IndexQuery& query,
     return std::nullopt;
   }
   return make_index_entry(query, std::move(key), copy);
+}
+
+bool has_visible_change(const Object* before, const Object* after) {
+  const bool was_visible = before != nullptr && before->layers != 0;
+  const bool is_visible = after != nullptr && after->layers != 0;
+  if (!was_visible || !is_visible) return was_visible != is_visible;
+  return before->pose.position != after->pose.position ||
+         before->pose.instance != after->pose.instance ||
+         before->pose.heading != after->pose.heading ||
+         before->data->public_state() != after->data->public_state();
+}
+
+std::vector<proto::IndexEntry> make_loan_change_entries(const proto::Message& message) {
+  std::vector<proto::IndexEntry> entries;
+  if (message.target() == 0) return entries;  // No restore follows.
+  const auto& copies = message.loan().roots();
+  for (const proto::Object& lent : message.loan().lent_roots()) {
+    const auto copy = std::ranges::find(copies, lent.id(), &proto::Object::id);
+    if (lent.layers() == 0 || (copy != copies.end() && !has_visible_loan_change(lent, *copy)))
+      continue;
+    proto::IndexEntry& entry = entries.emplace_back();
+    append_big_endian(message.id(), *entry.mutable_key());
+    append_big_endian(lent.id(), *entry.mutable_key());
+    proto::Object& object = *entry.mutable_object();
+    object.set_id(lent.id());
+    if (copy == copies.end()) continue;
+    *object.mutable_pose() = copy->pose();
+    object.set_layers(copy->layers());
+    object.mutable_data()->set_kind(copy->data().kind());
+    proto::PublicState state;
+    state.set_type_name(std::string(read_type_name(copy->data())));
+    object.mutable_data()->set_public_state(state.SerializeAsString());
+  }
+  return entries;
+}
+
+MessageId read_key_loan(std::string_view key) {
+  return MessageId{to_number(read_key_id(key.substr(0, sizeof(MessageId))))};
 }
 
 bool covers_key(const proto::IndexQuery& query, const proto::IndexPage& page,

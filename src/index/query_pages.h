@@ -16,6 +16,16 @@ namespace nimbara {
 [[nodiscard]] std::optional<proto::IndexEntry> make_loan_entry(const proto::IndexQuery& query,
                                                                const Object& copy);
 
+// Returns whether a search could tell the two states of an object apart. Either may be absent.
+[[nodiscard]] bool has_visible_change(const Object* before, const Object* after);
+
+// Returns the entries of IndexQuery.changed_loans for the loan in `message`. A key is the id of the
+// message and that of the root. An object has only what a search filters by, and no layer if it is
+// deleted.
+[[nodiscard]] std::vector<proto::IndexEntry> make_loan_change_entries(
+    const proto::Message& message);
+[[nodiscard]] MessageId read_key_loan(std::string_view key);
+
 // Returns whether `page` has every entry of its source up to `key`, in the order of the query.
 [[nodiscard]] bool covers_key(const proto::IndexQuery& query, const proto::IndexPage& page,
                               const std::string& key);

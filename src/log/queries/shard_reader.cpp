@@ -26,6 +26,8 @@ proto::ShardPage ShardReader::read_page(const proto::IndexQuery& query, Instant 
     if (index == nullptr || !index->is_ready()) return reply;
     reply.set_is_ready(true);
     *reply.mutable_page() = read_entries(query, index->keys);
+  } else if (query.has_changed_loans()) {
+    reply.set_is_ready(true);
   } else {
     if (!online_) online_.emplace(authority_);
     reply.set_is_ready(true);
@@ -56,6 +58,10 @@ void ShardReader::merge_loans(const proto::IndexQuery& query, proto::ShardPage& 
   std::vector<proto::IndexEntry> loan_entries;
   for (const MessageId id : messages.get_loan_ids()) {
     const std::shared_ptr<const proto::Message>& message = messages.get_messages().at(id);
+    if (query.has_changed_loans()) {
+      std::ranges::move(make_loan_change_entries(*message), std::back_inserter(loan_entries));
+      continue;
+    }
     for (const proto::Object& copy : message->loan().roots()) {
       const Object root = from_proto(copy, {message, &copy.data()});
       if (!query.has_schema()) {

@@ -59,6 +59,15 @@ void TransitTable::describe_transfers(const proto::IndexQuery& query,
     (*reply.add_forgotten_sequences() = destination.forgotten_sequences)
         .set_shard(to_number(shard));
     for (const Transfer& transfer : destination.transfers) {
+      if (query.has_changed_loans()) {
+        for (const proto::IndexEntry& entry : transfer.loan_changes) {
+          proto::ShardPage::TransitEntry& transit = *reply.add_transit_entries();
+          *transit.mutable_entry() = entry;
+          transit.set_destination_shard(to_number(shard));
+          transit.set_message_sequence(transfer.sequence);
+        }
+        continue;
+      }
       for (const Object& root : transfer.roots) {
         std::optional<proto::ShardPage::TransitEntry> transit =
             describe_root(query, transfer, root, reply);
@@ -107,7 +116,8 @@ void TransitTable::add_message(const ForwardedMessageKey& key, Instant now) {
   const proto::Message& message = metadata_.transfers.forwarded_messages.at(key)->message();
   if (!message.has_loan()) return;
   destinations_[key.destination].transfers.push_back(
-      {now + retention_time, key.sequence, std::nullopt, collect_roots(message.loan().roots())});
+      {now + retention_time, key.sequence, std::nullopt, collect_roots(message.loan().roots()),
+       make_loan_change_entries(message)});
 }
 
 bool TransitTable::is_released(ShardId destination, const Transfer& transfer) const {

@@ -28,6 +28,7 @@ class TransitTable {
     std::uint64_t sequence = 0;
     std::optional<SealedGroupKey> group_key;  // Absent for a loan.
     std::vector<Object> roots;
+    std::vector<proto::IndexEntry> loan_changes;  // As in make_loan_change_entries.
   };
   struct Destination {
     std::deque<Transfer> transfers;

@@ -134,6 +134,7 @@ Instant Session::poll() {
   Instant deadline = inbox_.has_backlog() ? context_.environment.get_time() : Instant::max();
   for (auto& [id, partition] : partitions_) deadline = std::min(deadline, partition.poll());
   std::erase_if(partitions_, [](const auto& entry) { return entry.second.is_obsolete(); });
+  deadline = std::min(deadline, context_.changed_loans.poll());
   deadline = std::min(deadline, context_.queries.poll(context_.environment.get_time()));
   edit_progress_.poll();
   context_.outbox.flush_returned_inputs();

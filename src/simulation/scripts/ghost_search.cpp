@@ -55,12 +55,36 @@ std::optional<Object> find_unreported_state(const LoanChange& change, const Obje
   return root;
 }
 
+// Returns whether the search would show `root`, as changed in `loan`, in an outdated state.
+bool needs_restore(const GhostSearch& request, MessageId loan, const Object& root,
+                   SessionContext& context, PartitionWriter& writer) {
+  if (context.scripts.is_deleted(root.id) || std::ranges::count(request.open_loans, loan) > 0)
+    return false;
+  const Object* lent = writer.get_store().find(root.id);
+  if (lent == nullptr) {
+    const auto& own_changes = writer.get_loan_changes().get_changes();
+    const auto own = own_changes.find(root.id);
+    if (own != own_changes.end() && own->second.loan == loan) return false;
+    lent = context.ghost_feed.get_ghosts().find(root.id);
+  }
+  return request.search.finds_object(root) ||
+         (lent != nullptr && request.search.finds_object(*lent));
+}
+
 }  // namespace
 
 bool GhostSearch::prepare_feeds(SessionContext& context, PartitionWriter& writer) const {
   const Instant now = context.environment.get_time();
   Instant min_time = arrival_time;
   bool is_ready = true;
+  if (arrival_time != Instant::min() && !context.definition.districts().empty()) {
+    const std::optional<Instant> restore_time = context.changed_loans.request_restore_time(
+        arrival_time, [&](MessageId loan, const Object& root) {
+          return needs_restore(*this, loan, root, context, writer);
+        });
+    is_ready = restore_time.has_value();
+    min_time = restore_time.value_or(Instant::min());
+  }
   for (const auto& [id, change] : writer.get_loan_changes().get_changes()) {
     if (!affects_search(change, search, context.ghost_feed.get_ghosts())) continue;
     // The run can have read nothing that follows a later loan, so that needs no wait.

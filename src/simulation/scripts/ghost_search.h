@@ -10,6 +10,7 @@ struct GhostSearch {
   // The latest time at which something that the run has read has come to the partition.
   Instant arrival_time;
   Instant job_start_time;
+  std::vector<MessageId> open_loans;  // The run reads their roots from the store.
 
   // Returns whether collect_objects would be recent enough. Otherwise it asks the feeds.
   [[nodiscard]] bool prepare_feeds(SessionContext& context, PartitionWriter& writer) const;

@@ -114,7 +114,11 @@ std::optional<std::vector<Object>> ScriptJob::request_ghosts(const script::Searc
   const auto add_arrival = [&](Instant time) {
     request.arrival_time = std::max(request.arrival_time, time);
   };
-  for (const ObjectId party : parties) add_arrival(writer_.get_arrival_time(party));
+  for (const ObjectId party : parties) {
+    add_arrival(writer_.get_arrival_time(party));
+    if (const MessageId loan = writer_.get_loans().find_loan(party); loan != MessageId{})
+      request.open_loans.push_back(loan);
+  }
   if (has_remote_cause_) add_arrival(start_time_);
   if (writer_.get_creation_gate().is_edit_work(pin_.root))
     add_arrival(context_.ghost_feed.get_definition_time());

@@ -13,6 +13,7 @@
 #include "game/transaction/recent_transfers.h"
 #include "game/transaction/record_creation.h"
 #include "game/transaction/world_fields.h"
+#include "index/query_pages.h"
 #include "objects/group_extent.h"
 #include "protocol/codec/districts.h"
 
@@ -39,16 +40,6 @@ void restore_console_poses(game::Transaction& transaction) {
 }
 
 }  // namespace
-
-bool has_visible_change(const Object* before, const Object* after) {
-  const bool was_visible = before != nullptr && before->layers != 0;
-  const bool is_visible = after != nullptr && after->layers != 0;
-  if (!was_visible || !is_visible) return was_visible != is_visible;
-  return before->pose.position != after->pose.position ||
-         before->pose.instance != after->pose.instance ||
-         before->pose.heading != after->pose.heading ||
-         before->data->public_state() != after->data->public_state();
-}
 
 void PartitionWriter::adopt_object(Object object) {
   highest_tick_ = std::max(highest_tick_, object.tick);

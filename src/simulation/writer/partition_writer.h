@@ -16,9 +16,6 @@
 
 namespace nimbara::simulation {
 
-// Returns whether a search could tell the two states of an object apart. Either may be absent.
-[[nodiscard]] bool has_visible_change(const Object* before, const Object* after);
-
 // Objects keep the tick of their grant: the writer tracks only the highest tick of the partition.
 class PartitionWriter {
  public:
