@@ -13,6 +13,18 @@ constexpr std::size_t max_door_age_step_count = 20;
 constexpr std::size_t max_level_load_step_count = 100;
 constexpr Duration max_neighbour_feed_age = 500ms;  // From docs/internals/districts.md.
 
+// Returns false if a body might have to climb, or to jump a gap, between the two positions.
+bool is_on_gentle_ground(const FixedLevel& level, Vector3 start, Vector3 end) {
+  const std::int32_t margin = to_quanta(0.3);
+  const double length = get_distance(start, end);
+  const int sample_count = static_cast<int>(length / margin) + 1;
+  for (int index = 0; index <= sample_count; ++index) {
+    const Vector3 feet = level::interpolate_position(start, end, 1.0 * index / sample_count);
+    if (!level.touches_box(level::Bounds{feet, feet}.add_margin(margin))) return false;
+  }
+  return std::abs(end.z - start.z) <= margin + length / 5;
+}
+
 }  // namespace
 
 Obstruction ObstacleChecker::find_obstruction(ObjectId actor, ObjectId target,
@@ -45,8 +57,9 @@ Obstruction ObstacleChecker::find_obstruction(ObjectId actor, ObjectId target,
         return level->touches_box(level::Bounds{feet, feet}.add_margin(to_quanta(0.01))) &&
                !is_narrow(feet, feet + lift);
       };
-      if (is_narrow(start, end) &&
-          (!can_jump(start) || !can_jump(end) || is_narrow(start + lift, end + lift)))
+      if (!is_on_gentle_ground(*level, start, end) ||
+          (is_narrow(start, end) &&
+           (!can_jump(start) || !can_jump(end) || is_narrow(start + lift, end + lift))))
         sight = Obstruction::uncertain;
     }
   }

@@ -9,7 +9,7 @@ class ObstacleChecker {
  public:
   explicit ObstacleChecker(ReplayState& state) : state_(state) {}
 
-  // With `pulls_body`, an obstacle beside the line makes it uncertain on a level.
+  // With `pulls_body`, an obstacle beside the line, a gap or a climb makes it uncertain on a level.
   [[nodiscard]] Obstruction find_obstruction(ObjectId actor, ObjectId target,
                                              bool pulls_body) const;
   // Returns false outside levels, and if a body certainly has a free straight way to `end`.

@@ -23,14 +23,20 @@ ObjectId find_grappled_character(const ActionVerifier& verifier) {
   return {};
 }
 
-void link_target(ActionVerifier& verifier) {
-  std::vector<ObjectId> members{verifier.actor_id, verifier.target_id};
+// Returns `members` and everything that is linked with them.
+std::vector<ObjectId> collect_members(const ActionVerifier& verifier,
+                                      std::vector<ObjectId> members) {
   HashSet<ObjectId> visited_ids(members.begin(), members.end());
   for (std::size_t index = 0; index < members.size(); ++index) {
     for (const std::uint64_t link : verifier.get_details(members[index]).data.links()) {
       if (visited_ids.insert(ObjectId{link}).second) members.push_back(ObjectId{link});
     }
   }
+  return members;
+}
+
+void link_target(ActionVerifier& verifier) {
+  const auto members = collect_members(verifier, {verifier.actor_id, verifier.target_id});
   verifier.require(members.size() <= max_group_member_count, RESULT_LIMIT_EXCEEDED,
                    "the group is too large");
   verifier.ruling.effects.added_links.insert(make_link(verifier.actor_id, verifier.target_id));
@@ -99,6 +105,9 @@ void verify_grapple(ActionVerifier& verifier) {
                    RESULT_ALREADY_COUPLED, "the actor or the target is coupled");
   verifier.require(!verifier.target.details->public_state.is_frozen(), RESULT_FROZEN,
                    "the target is frozen");
+  // On a level it pulls the target's whole group.
+  for (const ObjectId member : collect_members(verifier, {verifier.target_id}))
+    verifier.allow_refusal(verifier.get_details(member).public_state.is_frozen(), RESULT_FROZEN);
   link_target(verifier);
 }
 
