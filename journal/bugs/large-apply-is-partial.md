@@ -22,3 +22,10 @@ s and no election for 5,000 in 0.3.0). Placements without keys cost what they di
 **Regression.** A later tester showed that such a refused world passes `validate`, and that 0.3.0 applied it. Keyed
 placements that exceed one record are now divided into records of 512 KiB, ahead of the others. Only then can a taken
 key stop an apply midway. The test is `DividesPlacementsWithUniqueKeysThatExceedOneChange`.
+
+**The divided edit.** `apply` now looks up the keys of the later records before it saves the first
+(`fixed/world_edits/taken_key_stops_large_apply`). That costs one request for each of those records.
+
+**Still open.** A script can claim such a key during the seconds of the edit, as
+`ChangePlannerTest.KnownDefectKeyThatIsClaimedDuringADividedEditStopsIt` shows. The first record would have to reserve the
+keys in the directory, in checkpoints and across a recovery. That was not attempted.

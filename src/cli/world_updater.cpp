@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "protocol/codec/districts.h"
 #include "protocol/codec/type_lineage.h"
+#include "protocol/data_import.pb.h"
 
 namespace nimbara::cli {
 namespace {
@@ -133,13 +134,45 @@ proto::WorldDefinition WorldUpdater::update_first_shard(const world::World& worl
                 << std::flush;
       return current;
     }
-    for (const world::PlannedChange& step :
-         world::plan_further_changes(world, std::move(*plan), chunks_)) {
+    const std::vector<world::PlannedChange> steps =
+        world::plan_further_changes(world, std::move(*plan), chunks_);
+    // The log checks the keys of each change only when it saves that change.
+    if (const auto key = find_taken_key(std::span(steps).subspan(1), timeout)) {
+      // A concurrent update may have created that placement.
+      if (fetch_definition(ShardId{}, timeout).version() != current.version()) continue;
+      throw std::runtime_error(
+          fmt::format("the log refused the world files: key '{}' is taken", *key));
+    }
+    for (const world::PlannedChange& step : steps) {
       if (!propose_change(step.change, timeout)) break;
       print_change(step);
       if (!step.has_remaining_placements) return step.change.definition();
     }
   }
+}
+
+std::optional<std::string> WorldUpdater::find_taken_key(std::span<const world::PlannedChange> steps,
+                                                        Duration timeout) {
+  for (const world::PlannedChange& step : steps) {
+    proto::RowRequest request;
+    for (const proto::Object& object : step.change.new_objects()) {
+      if (!object.data().unique_key().empty()) request.add_unique_keys(object.data().unique_key());
+    }
+    if (request.unique_keys().empty()) continue;
+    proto::ToReplica message;
+    message.set_row_request(request.SerializeAsString());
+    const auto answer =
+        clients_.get_client(directory_shard).send_request(std::move(message), timeout);
+    if (!answer) throw_missing_leader(directory_shard, timeout);
+    proto::RowReply reply;
+    if (!reply.ParseFromString(answer->row_reply()) ||
+        reply.key_owners_size() != request.unique_keys_size())
+      throw LogUnavailable("the log has answered the request for unique keys with another reply");
+    for (int index = 0; index < reply.key_owners_size(); ++index) {
+      if (reply.key_owners(index) != 0) return request.unique_keys(index);
+    }
+  }
+  return std::nullopt;
 }
 
 // Only shard 0's leader sends a copy, because a forced recovery of shard 0 fences its messages.

@@ -44,6 +44,9 @@ class WorldUpdater {
   // Without `merges_history`, it reads the other shards only if the edit extends a type's history.
   [[nodiscard]] proto::WorldDefinition update_first_shard(const world::World& world,
                                                           bool merges_history, Duration timeout);
+  // Returns a unique key of a new object of `steps` that another object has.
+  [[nodiscard]] std::optional<std::string> find_taken_key(
+      std::span<const world::PlannedChange> steps, Duration timeout);
   [[nodiscard]] CopyResult wait_for_copies(const proto::WorldDefinition& definition,
                                            Duration timeout);
   [[nodiscard]] CopyResult wait_for_copy(proto::WorldDefinition definition, ShardId shard,

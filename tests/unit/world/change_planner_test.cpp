@@ -228,6 +228,27 @@ TEST_F(ChangePlannerTest, DividesPlacementsWithUniqueKeysThatExceedOneChange) {
     EXPECT_NE(authority.find_key_owner(fmt::format("bank:{}", index)), ObjectId{});
 }
 
+// `apply` has looked the later keys up before the first change, but nothing reserves them.
+TEST_F(ChangePlannerTest, KnownDefectKeyThatIsClaimedDuringADividedEditStopsIt) {
+  files["world/placements.toml"] = "[placements.claimant]\ntype = 'account'\n";
+  apply_files();
+  proto::Record claim;
+  claim.mutable_claim_key()->set_object(to_number(make_object_id({}, {}, 1)));
+  claim.mutable_claim_key()->set_key("bank:59");
+  files["world/placements.toml"] += make_large_placements(60, true);
+  const World world = parse_world(files);
+  const auto apply_next_change = [&] {
+    return apply_change(plan_change(world, *authority.get_metadata().definition).value());
+  };
+  ASSERT_EQ(apply_next_change(), proto::VERDICT_ACCEPTED);
+  ASSERT_EQ(authority.apply(get_successor(authority.get_metadata().index), claim).verdict,
+            proto::VERDICT_ACCEPTED);
+
+  proto::Verdict verdict = proto::VERDICT_ACCEPTED;
+  while (verdict == proto::VERDICT_ACCEPTED) verdict = apply_next_change();
+  EXPECT_EQ(verdict, proto::VERDICT_KEY_TAKEN);
+}
+
 TEST_F(ChangePlannerTest, NewObjectsAwaitNoLaterChange) {
   files["world/placements.toml"] =
       "[types.vault]\nkind = 'account'\n[placements.vault]\ntype = 'vault'\n"
