@@ -16,7 +16,4 @@
 - **Another one.** That tester also entered a closed garage by mounting and leaving a trailer whose truck was inside.
   `mount` now refuses a vehicle that is cut off from its steering root, as
   `LevelMovementTest.NobodyMountsATrailerWhoseVehicleIsBehindAClosedDoor` shows.
-- **Still open.** A player who is coupled to a parked vehicle is moved to it through a door that has closed since, as
-  `LevelMovementTest.KnownDefectPlayerWhoLeavesAParkedVehiclePassesADoor` shows. The saved state equals that of a player whom
-  the vehicle has dragged through the door, so no rule on that state is right for both. A fix must save with the coupling
-  where the steering root was, and was not attempted.
+- **A third** was [a door that closes on a parked group](uncoupled-player-passes-closed-door.md).

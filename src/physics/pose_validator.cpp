@@ -227,6 +227,42 @@ bool can_jump_across(const LocalGeometry& geometry, Vector3 start, Vector3 end) 
          is_segment_free(geometry, second, end);
 }
 
+bool can_gain_height(const LocalGeometry& geometry, Vector3 start, Vector3 end, double speed_mps) {
+  constexpr double sample_distance_m = 0.25;
+  constexpr std::int32_t max_ground_depth = 64 * quanta_per_meter;
+  struct Apex {
+    std::int32_t height = 0;
+    double max_distance_m = 0;  // From `start`. A slower body has its apex earlier.
+  };
+  const double length_m = to_meters(get_distance(start, {end.x, end.y, start.z}));
+  const int sample_count = static_cast<int>(length_m / sample_distance_m) + 1;
+  std::vector<Apex> apexes{{start.z, 0}};
+  const auto add_jump = [&](std::int32_t ground_height, double distance_m) {
+    const std::int32_t height = ground_height + to_quanta(get_apex_height_m(jump_speed_mps));
+    std::erase_if(apexes, [&](const Apex& apex) { return apex.height <= height; });
+    apexes.push_back({height, distance_m + speed_mps * jump_speed_mps / gravity_mps2});
+  };
+  const auto get_max_height = [&](double distance_m) {
+    double height = geometry.get_floor_height();
+    for (const Apex& apex : apexes) {
+      const double fall_time_s =
+          std::max(0.0, distance_m - apex.max_distance_m) / std::max(speed_mps, 0.001);
+      height = std::max(
+          height, apex.height - quanta_per_meter * gravity_mps2 * fall_time_s * fall_time_s / 2);
+    }
+    return static_cast<std::int32_t>(height);
+  };
+  if (find_walkable_support(geometry, start) || geometry.is_wedged(start)) add_jump(start.z, 0);
+  for (int index = 0; index < sample_count; ++index) {
+    const double fraction = static_cast<double>(index) / sample_count;
+    Vector3 position = level::interpolate_position(start, end, fraction);
+    position.z = get_max_height(fraction * length_m);
+    const std::optional<Ground> ground = geometry.find_ground(position, max_ground_depth);
+    if (ground && ground->is_walkable) add_jump(ground->height, fraction * length_m);
+  }
+  return end.z <= get_max_height(length_m) + step_height;
+}
+
 ReportState make_report_state(const LocalGeometry& geometry, const ReportLimits& limits,
                               const Body& body) {
   const double apex_height_m = get_apex_height_m(to_meters(std::max(body.vertical_speed, 0)));

@@ -36,6 +36,10 @@ struct ReportState {
 // Like is_segment_free, but the body may also follow the ground, or pass beside a narrow obstacle.
 [[nodiscard]] bool can_reach_position(const LocalGeometry& geometry, Vector3 start, Vector3 end);
 [[nodiscard]] bool can_jump_across(const LocalGeometry& geometry, Vector3 start, Vector3 end);
+// Returns whether the ground under the straight way lets a body arrive at the height of `end`, by
+// walking and jumping at up to `speed_mps`. It tests no obstacle.
+[[nodiscard]] bool can_gain_height(const LocalGeometry& geometry, Vector3 start, Vector3 end,
+                                   double speed_mps);
 
 // Returns the state of a body that the server has placed or moved so far.
 [[nodiscard]] ReportState make_report_state(const LocalGeometry& geometry,

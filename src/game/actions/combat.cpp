@@ -52,6 +52,8 @@ void send_attack(Transaction& transaction, ObjectId target, const proto::Action:
   Pose origin = actor.pose;
   origin.velocity = get_limited_velocity(transaction, actor);  // The muzzle may lead by it.
   *change.mutable_origin() = to_proto(origin);
+  if (const std::optional<Pose> pose = find_second_sight_origin(transaction, target))
+    *change.mutable_steering_position() = to_proto(pose->position);
   const double default_range_mm =
       std::clamp(1000 * transaction.get_definition().interaction_radius_m(), 0.0, 1e9);
   change.set_range_mm(weapon_state.weapon_range_mm() != 0

@@ -13,6 +13,7 @@
 #include "game/space/terrain.h"
 #include "game/space/terrain_version.h"
 #include "game/transaction/objects.h"
+#include "game/transaction/reachable_position.h"
 
 namespace nimbara::game {
 namespace {
@@ -125,12 +126,33 @@ bool is_cut_off(const Transaction& transaction, const Object& member, const Obje
          !can_body_pass(*obstacles, steering_root.pose, member.pose.position);
 }
 
-// A line of sight also passes between bars.
+// Unlike is_cut_off, it is false if a door has closed after the member was put where it is.
+bool has_crossed_obstacle(const Transaction& transaction, const Object& member,
+                          const Object& steering_root) {
+  return !is_position_reachable(member.motion_state) &&
+         is_cut_off(transaction, member, steering_root);
+}
+
+// A line of sight also passes between bars, up a wall and across a street.
 void require_passage(const Transaction& transaction, const Object& body, const Object& carrier) {
   const ObstacleMap* obstacles = transaction.get_obstacles();
-  require(obstacles == nullptr || !has_level(transaction, body) ||
-              can_pull_body(*obstacles, body.pose, carrier.pose.position),
+  if (obstacles == nullptr || !has_level(transaction, body)) return;
+  const ObjectStore& store = transaction.get_store();
+  const Steering steering = find_steering(store, carrier);
+  SpeedLimit limit = get_speed_limit(transaction.get_content(), body);
+  // Such a carrier could also come to the body.
+  limit.can_fly |= steering.driver != ObjectId{} &&
+                   get_speed_limit(transaction.get_content(), store.get(steering.root)).can_fly;
+  require(can_pull_body(*obstacles, body.pose, carrier.pose.position, limit),
           proto::RESULT_OBSTRUCTED);
+}
+
+// A player at its parent's position may have been pulled there, through whatever the parent has. An
+// object of another kind may have been placed inside the level, so only the next step tests it.
+void mark_coupled_position(Transaction& transaction, const Object& child, const Object& parent) {
+  if (get_kind(child) == proto::KIND_PLAYER_CHARACTER && has_level(transaction, child) &&
+      (child.pose.position != parent.pose.position || is_position_reachable(parent.motion_state)))
+    transaction.set_pose(child.id, child.pose, set_position_reachable(child.motion_state, true));
 }
 
 void free_detached_child(Transaction& transaction, const Object& child,
@@ -138,7 +160,7 @@ void free_detached_child(Transaction& transaction, const Object& child,
   if (child.id == steering_root.id) return;
   inherit_terrain_version(transaction, child.id, steering_root);
   if (has_level(transaction, child)) inherit_body_state(transaction, child.id, steering_root);
-  if (is_cut_off(transaction, child, steering_root))
+  if (has_crossed_obstacle(transaction, child, steering_root))
     gather_group(transaction, child.id, steering_root);
 }
 
@@ -161,14 +183,22 @@ Vector3 get_limited_velocity(const Transaction& transaction, const Object& membe
                         member.pose.velocity);
 }
 
+std::optional<Pose> find_second_sight_origin(const Transaction& transaction, ObjectId target) {
+  const Object actor = transaction.get_actor();
+  if (actor.data->links().empty()) return std::nullopt;
+  const ObjectStore& store = transaction.get_store();
+  const Object& root = find_root(store, actor);
+  const Object* local_target = store.find(target);
+  if ((local_target != nullptr && find_root(store, *local_target).id == root.id) ||
+      !has_crossed_obstacle(transaction, actor, root))
+    return std::nullopt;
+  return root.pose;
+}
+
 void require_group_reach(const Transaction& transaction, const Object& target) {
   require_in_reach(transaction, target);
-  const Object actor = transaction.get_actor();
-  if (actor.data->links().empty()) return;
-  const Object& root = find_root(transaction.get_store(), actor);
-  if (find_root(transaction.get_store(), target).id != root.id &&
-      is_cut_off(transaction, actor, root))
-    require_line_of_sight(transaction, root.pose, target);
+  if (const std::optional<Pose> origin = find_second_sight_origin(transaction, target.id))
+    require_line_of_sight(transaction, *origin, target);
 }
 
 // The reports of the other members move nothing.
@@ -187,6 +217,8 @@ void couple_objects(Transaction& transaction, const Object& child, const Object&
   const Object former_root = find_root(store, store.get(parent.id));
   transaction.link_objects(child.id, parent.id);
   set_parent(transaction, child, parent.id);
+  mark_coupled_position(transaction, transaction.get_object(child.id),
+                        transaction.get_object(parent.id));
   // A cycle follows its preferred anchor.
   if (former_root.id == child.id)
     inherit_body_state(transaction, find_root(store, store.get(child.id)).id, former_root);
@@ -230,6 +262,8 @@ void grapple(Transaction& transaction, const Object& target) {
   if (has_level(transaction, actor) && find_parent(store, store.get(target.id)) == nullptr &&
       find_root(store, actor).id != target.id) {
     require_passage(transaction, store.get(target.id), actor);
+    for (const ObjectId id : store.collect_group(store.get(target.id)))
+      require(!get_public_state(*store.get(id).data).is_frozen(), proto::RESULT_FROZEN);
     gather_group(transaction, target.id, actor);
   }
   couple_objects(transaction, transaction.get_object(target.id), actor);

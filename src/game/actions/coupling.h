@@ -17,8 +17,11 @@ struct Steering {
 // Returns the velocity of `member` within the speed limit of its group. Its latest step may exceed
 // that by a fall, or by the distance of late pose reports.
 [[nodiscard]] Vector3 get_limited_velocity(const Transaction& transaction, const Object& member);
-// Like require_in_reach. If the actor's group has taken it through a wall, the steering root must
-// also see a target outside the group.
+// If the actor's group has taken it through a wall, the steering root must also see a target
+// outside the group. Returns that root's pose then.
+[[nodiscard]] std::optional<Pose> find_second_sight_origin(const Transaction& transaction,
+                                                           ObjectId target);
+// Like require_in_reach, with the line of sight from that pose too.
 void require_group_reach(const Transaction& transaction, const Object& target);
 // Call it after the pose of the group of `member` was set, so that no earlier report undoes that.
 void invalidate_group_reports(Transaction& transaction, ObjectId member);

@@ -19,11 +19,11 @@ std::vector<level::Triangle> collect_box_triangles(const ObstacleMap& obstacles,
   std::vector<level::Triangle> triangles;
   const auto add_box = [&](ObjectId /*id*/, const Box& box) {
     // Like a line of sight, a pull ignores a box in which its carrier stands.
-    const auto radius = static_cast<std::int32_t>(physics::core_capsule.radius) + 1;
-    const Vector3 margin{radius, radius, 0};
-    if (carrier && Box{box.min - margin, box.max + margin}.contains(
-                       *carrier - corner + Vector3{0, 0, physics::body_capsule.lower_height}))
-      return;
+    if (carrier) {
+      const Vector3 center = *carrier - corner + Vector3{0, 0, physics::core_capsule.lower_height};
+      if (get_distance(box.find_nearest_point(center), center) < physics::core_capsule.radius)
+        return;
+    }
     if (std::min(box.max.x, box.max.y) >= 0 && std::max(box.min.x, box.min.y) <= 2 * reach &&
         !box.contains({reach, reach, physics::body_capsule.lower_height})) {
       level::append_box_triangles({corner + box.min, corner + box.max}, triangles);
@@ -136,9 +136,10 @@ class BodyStepper {
   physics::Violation violation_ = physics::Violation::none;
 };
 
-bool test_passage(const ObstacleMap& obstacles, const Pose& start, Vector3 end,
-                  bool (*can_pass)(const physics::LocalGeometry&, Vector3, Vector3),
-                  std::size_t max_test_count, std::optional<Vector3> carrier = {}) {
+bool test_passage(
+    const ObstacleMap& obstacles, const Pose& start, Vector3 end,
+    const std::function<bool(const physics::LocalGeometry&, Vector3, Vector3)>& can_pass,
+    std::size_t max_test_count, std::optional<Vector3> carrier = {}) {
   const Terrain& terrain = obstacles.get_terrain();
   const level::LoadedLevel* level = terrain.find_level(start.instance);
   if (level == nullptr || level->collision == nullptr) return false;
@@ -179,8 +180,17 @@ bool can_body_pass(const ObstacleMap& obstacles, const Pose& start, Vector3 end)
   return test_passage(obstacles, start, end, physics::can_reach_position, /*max_test_count=*/5'000);
 }
 
-bool can_pull_body(const ObstacleMap& obstacles, const Pose& start, Vector3 end) {
+bool can_pull_body(const ObstacleMap& obstacles, const Pose& start, Vector3 end, SpeedLimit limit) {
   constexpr std::size_t max_test_count = 100'000;
+  const auto can_gain_height = [&](const physics::LocalGeometry& geometry, Vector3 first,
+                                   Vector3 second) {
+    // A pull does not replace a jump that succeeds only at full speed and from the very edge.
+    constexpr double speed_fraction = 0.75;
+    return physics::can_gain_height(geometry, first, second,
+                                    speed_fraction * limit.max_speed_mm_per_s / 1'000.0);
+  };
+  if (!limit.can_fly && !test_passage(obstacles, start, end, can_gain_height, max_test_count))
+    return false;
   return test_passage(obstacles, start, end, physics::can_reach_position, max_test_count, end) ||
          test_passage(obstacles, start, end, physics::can_jump_across, max_test_count, end);
 }

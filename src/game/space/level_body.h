@@ -4,6 +4,7 @@
 
 #include "game/space/motion.h"
 #include "game/space/obstacle_map.h"
+#include "game/space/speed_limit.h"
 #include "physics/pose_validator.h"
 
 namespace nimbara::game {
@@ -41,7 +42,9 @@ struct BodyStep {
 // Returns whether a body can get from `start` to `end` past the instance's level, the
 // buildings and the closed doors.
 [[nodiscard]] bool can_body_pass(const ObstacleMap& obstacles, const Pose& start, Vector3 end);
-// Like can_body_pass, but the body may also jump over a low obstacle.
-[[nodiscard]] bool can_pull_body(const ObstacleMap& obstacles, const Pose& start, Vector3 end);
+// Like can_body_pass, but the body may also jump over a low obstacle. Unless it can fly, it needs
+// ground from which it can reach the height of `end`.
+[[nodiscard]] bool can_pull_body(const ObstacleMap& obstacles, const Pose& start, Vector3 end,
+                                 SpeedLimit limit);
 
 }  // namespace nimbara::game

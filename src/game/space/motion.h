@@ -3,7 +3,8 @@
 //
 //   counters  bits 0-6 move_age, 7 is_report, 8-13 silent_second_count, 14-22 momentum_step_count,
 //             23-62 `body`, which a player vehicle has too
-//   offset    21 zigzag bits each for x, y and z: `vector`, minus pose.velocity unless is_report
+//   offset    21 zigzag bits each for x, y and z: `vector`, minus pose.velocity unless is_report;
+//             bit 63 as in game/transaction/reachable_position.h, for a root of any kind
 #pragma once
 
 #include "game/space/body_state.h"

@@ -104,6 +104,10 @@ Shot trace_shot(const proto::MessagePayload::HealthChange& attack, const Object&
   const Pose attacker = from_proto(attack.origin());
   const double range = attack.range_mm() * meter / 1'000;
   if (target.layers == 0 || target.pose.instance != attacker.instance) return {};
+  if (attack.has_steering_position() && obstacles != nullptr &&
+      obstacles->is_line_obstructed({attacker.instance, from_proto(attack.steering_position())},
+                                    target.pose.position))
+    return {proto::RESULT_OBSTRUCTED, attacker.position, target.pose.position};
   if (!attack.has_aim())
     return trace_unaimed_shot(attacker, target.pose.position, range, obstacles);
 

@@ -5,6 +5,7 @@
 #include "core/check.h"
 #include "game/transaction/objects.h"
 #include "game/transaction/presence_reserve.h"
+#include "game/transaction/reachable_position.h"
 #include "protocol/codec/conversions.h"
 #include "protocol/codec/event_limits.h"
 
@@ -58,7 +59,12 @@ void Transaction::delete_with_contents(ObjectId id) {
 void Transaction::set_pose(ObjectId id, const Pose& pose, MotionState motion_state) {
   proto::Operation::Update update;
   *update.mutable_pose() = to_proto(pose);
-  if (motion_state != get_object(id).motion_state) {
+  const Object root = get_object(id);
+  motion_state = set_position_reachable(
+      motion_state,
+      pose.instance == root.pose.instance && pose.position == root.pose.position &&
+          (is_position_reachable(motion_state) || is_position_reachable(root.motion_state)));
+  if (motion_state != root.motion_state) {
     *update.mutable_motion_state() = to_proto(motion_state);
   }
   apply_update(id, std::move(update));

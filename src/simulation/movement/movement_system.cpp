@@ -10,6 +10,7 @@
 #include "game/space/speed.h"
 #include "game/space/terrain_version.h"
 #include "game/transaction/objects.h"
+#include "game/transaction/reachable_position.h"
 #include "protocol/codec/conversions.h"
 #include "protocol/codec/packed_moves.h"
 #include "simulation/feed/ghost_feed.h"
@@ -305,6 +306,8 @@ bool MovementSystem::step_group(const Object& member, Slot slot) {
       move_member(store_.get(id), *motion);
     }
   }
+  if (members_.size() > 1 && motion->displacement == Vector3{} && has_level(root))
+    mark_reachable_members(root);
   if (!motion->body_step) return motion->has_route_ended;
   Object& body = store_.get(steering.root);
   get_state(body).is_resting = motion->is_resting;
@@ -313,6 +316,30 @@ bool MovementSystem::step_group(const Object& member, Slot slot) {
     if (!motion->is_resting && steering.driver == ObjectId{}) driverless_ids_.push_back(body.id);
   }
   return false;
+}
+
+void MovementSystem::mark_reachable_members(const Object& steering_root) {
+  std::optional<Vector3> position;
+  bool is_reachable = false;
+  bool has_untested_member = false;
+  for (const ObjectId id : members_) {
+    Object& member = store_.get(id);
+    if (member.pose.position == steering_root.pose.position ||
+        get_state(member).is_position_tested || game::is_position_reachable(member.motion_state))
+      continue;
+    if (!position && context_.ghost_feed.load_doors(steering_root.pose, member.pose.position)) {
+      position = member.pose.position;
+      is_reachable = game::can_body_pass(writer_.get_obstacles(), steering_root.pose, *position);
+    }
+    if (position != member.pose.position) {
+      has_untested_member = true;
+      continue;
+    }
+    get_state(member).is_position_tested = true;
+    if (is_reachable)
+      save_motion_state(member, game::set_position_reachable(member.motion_state, true));
+  }
+  if (has_untested_member) driverless_ids_.push_back(steering_root.id);
 }
 
 bool MovementSystem::load_doors(Vector3 displacement) {
@@ -522,6 +549,13 @@ void MovementSystem::move_member(Object& member, const Motion& motion,
   encoder_.add_row(store_.get_index(member), {member.id, member.epoch}, member.pose);
   encoder_.set_changes(store_.get_index(member), row);
   apply_movement(row, member.tick, member);
+  if (motion.displacement != Vector3{}) {
+    get_state(member).is_position_tested = false;
+    if (game::is_position_reachable(member.motion_state)) {
+      member.motion_state = game::set_position_reachable(member.motion_state, false);
+      motion_rows_.push_back({member.id, member.epoch, member.motion_state});
+    }
+  }
   planner_.check_position(member);
 }
 
@@ -566,6 +600,8 @@ void MovementSystem::save_motion(Object& character, Controller& controller,
 }
 
 void MovementSystem::save_motion_state(Object& root, MotionState state) {
+  if (game::is_position_reachable(root.motion_state))
+    state = game::set_position_reachable(state, true);
   if (std::exchange(root.motion_state, state) != state)
     motion_rows_.push_back({root.id, root.epoch, state});
 }

@@ -55,12 +55,13 @@ class MovementSystem {
   struct RootState {
     // Steps for which plan_leg would return a free NPC's current velocity. 0 for every other root.
     std::uint32_t leg_step_count = 0;
-    bool is_weaving = false;      // A free NPC whose element of courses_ matches its route.
-    bool is_stopped = false;      // Frozen, or stopped by a loan or a full presence queue.
-    bool is_wrecked = false;      // An NPC without health, which others can still move.
-    bool is_advanced = false;     // From adopt_root until it has omitted that step.
-    bool is_resting = false;      // On a level, a step without a command changes nothing.
-    std::uint64_t last_pass = 0;  // The latest call of step_all or step_roots that visited it.
+    bool is_weaving = false;          // A free NPC whose element of courses_ matches its route.
+    bool is_stopped = false;          // Frozen, or stopped by a loan or a full presence queue.
+    bool is_wrecked = false;          // An NPC without health, which others can still move.
+    bool is_advanced = false;         // From adopt_root until it has omitted that step.
+    bool is_resting = false;          // On a level, a step without a command changes nothing.
+    bool is_position_tested = false;  // By mark_reachable_members, since the root's last move.
+    std::uint64_t last_pass = 0;      // The latest call of step_all or step_roots that visited it.
     ObjectId npc_id{};  // The id of the latest add_npc. Another object may have its index by now.
     Slot covered_slot{};
     Slot early_slot{};  // The slot of the latest step_early that moved it.
@@ -69,6 +70,7 @@ class MovementSystem {
       leg_step_count = 0;
       is_weaving = false;
       is_resting = false;
+      is_position_tested = false;
     }
   };
   struct Motion {
@@ -93,6 +95,9 @@ class MovementSystem {
   void step_npcs(const IndexSet& indexes, Slot slot, std::optional<Tick> early_tick);
   // Returns true if the group follows a route that has ended.
   bool step_group(const Object& member, Slot slot);
+  // For a group that stands on a level; see game/transaction/reachable_position.h. One call tests
+  // one position.
+  void mark_reachable_members(const Object& steering_root);
   // Returns whether the node has the doors that can block `displacement` for a member.
   [[nodiscard]] bool load_doors(Vector3 displacement);
   // Returns the saved motion, with the effect of the unapplied move.

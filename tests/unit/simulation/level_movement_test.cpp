@@ -631,18 +631,75 @@ TEST_F(LevelMovementTest, DriverTowsAnNpcVehicleWithoutHealth) {
   EXPECT_NEAR(get_x_m(wreck), 479, 0.3);
 }
 
-// The saved state is that of a vehicle that has pulled the player up to the door.
-TEST_F(LevelMovementTest, KnownDefectPlayerWhoLeavesAParkedVehiclePassesADoor) {
-  const ObjectId truck = add_object(game::make_player_vehicle({}, make_pose(481, 100)));
-  const ObjectId door = add_object(game::make_door({}, make_pose(483, 100)));
-  start_on_level(R"(scripts { name: 'main.lua' source:
-      'nimbara.define_action("tie", function(player, _, truck) nimbara.couple(player, truck) end)' })");
-  for (const auto& [target, text] : {std::pair{door, "toggle_door {}"},
-                                     {truck, "script { name: 'tie' }"},
-                                     {door, "toggle_door {}"},
-                                     {alice_, "detach_object {}"}})
-    ASSERT_EQ(run_action(alice_, make_action(target, text)), proto::RESULT_OK) << text;
-  EXPECT_EQ(get_x_m(alice_), 481);
+class ParkedVehicleTest : public LevelMovementTest {
+ protected:
+  // The open door is between alice_ and the truck, to which she is coupled. Bob may drive it.
+  void SetUp() override {
+    proto::Object truck = game::make_player_vehicle({}, make_pose(481, 100));
+    truck.mutable_data()->set_public_state(
+        script::parse_text<proto::PublicState>("seat_count: 2").SerializeAsString());
+    truck_ = add_object(truck);
+    door_ = add_object(game::make_door({}, make_pose(483, 100)));
+    driver_ = add_character(481, 101);
+    start_on_level(R"(scripts { name: 'main.lua' source:
+        'nimbara.define_action("tie", function(player, _, truck) nimbara.couple(player, truck) end)' })");
+    toggle_door();
+    ASSERT_EQ(run_action(alice_, make_action(truck_, "script { name: 'tie' }")), proto::RESULT_OK);
+    ASSERT_EQ(run_action(driver_, make_action(truck_, "mount {}")), proto::RESULT_OK);
+  }
+
+  void toggle_door() {
+    ASSERT_EQ(run_action(driver_, make_action(door_, "toggle_door {}")), proto::RESULT_OK);
+  }
+
+  void drive_north_and_back() {
+    for (const std::int32_t speed_mm_per_s : {1'000, -1'000, 0}) {
+      send_move(driver_, {0, speed_mm_per_s, 0});
+      cluster_.run_for(200ms);
+    }
+  }
+
+  double detach_alice() {
+    EXPECT_EQ(run_action(alice_, make_action(alice_, "detach_object {}")), proto::RESULT_OK);
+    return get_x_m(alice_);
+  }
+
+  ObjectId truck_{};
+  ObjectId door_{};
+  ObjectId driver_{};
+};
+
+TEST_F(ParkedVehicleTest, UncoupledPlayerPassesNoDoorThatHasClosedSinceTheCoupling) {
+  toggle_door();
+  EXPECT_EQ(detach_alice(), 485);
+}
+
+TEST_F(ParkedVehicleTest, UncoupledPlayerPassesNoDoorThatHasClosedSinceTheLastStop) {
+  drive_north_and_back();
+  toggle_door();
+  EXPECT_EQ(detach_alice(), 485);
+}
+
+TEST_F(ParkedVehicleTest, UncoupledPlayerPassesNoDoorAfterAHandoff) {
+  toggle_door();
+  install_map({{east_partition, get_session("east")}});
+  ASSERT_TRUE(
+      cluster_.run_until([&] { return get_object(alice_).partition == east_partition; }, 1s));
+  cluster_.run_for(500ms);
+  EXPECT_EQ(detach_alice(), 485);
+}
+
+TEST_F(ParkedVehicleTest, PlayerWhoWasMovedBehindTheClosedDoorReturnsToTheVehicle) {
+  toggle_door();
+  drive_north_and_back();
+  EXPECT_EQ(detach_alice(), 481);
+}
+
+TEST_F(ParkedVehicleTest, PlayerWhoWasTeleportedBehindTheClosedDoorReturnsToTheVehicle) {
+  toggle_door();
+  ASSERT_EQ(run_action(driver_, game::make_teleport_action(truck_, make_pose(481.5, 100))),
+            proto::RESULT_OK);
+  EXPECT_EQ(detach_alice(), 481.5);
 }
 
 }  // namespace
