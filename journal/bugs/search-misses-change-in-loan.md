@@ -19,9 +19,11 @@
 - **Fix.** Once something has arrived that a run reads, its search needs a later query of all shards for their changed loans,
   including those in transit. It waits until each listed loan that affects it is restored, and then probes the feeds. The searches
   of a node share these queries (`ChangedLoanTracker`).
+- **First attempt.** The node asked its own leader, as for an index. Then a search waited while two shards were cut off from each other, and two
+  tests of `GhostInTransitTest` failed. It now asks each leader over the link of its feed, and merges the pages itself.
 - **Rejected, by reasoning.** Waiting for each lent ghost in the radius misses a teleport into it, and never ends for an object
   that is lent back to back. Showing the listed state instead of waiting needs the loan's id in the ghost; without it, a second
   loan revives the change, as above.
 - **Test.** `fixed/handlers/search_misses_loan_of_other_partition`, also with `--move` for a teleport and a deletion.
-- **Cost.** With several shards, the first search after an arrival, a message or a query takes a query's round, with a commit in
-  each shard, before its probe. Like a query, it waits while two shards' leaders are cut off from each other. One shard pays nothing.
+- **Cost.** With several shards, the first search after an arrival, a message or a query takes a further round trip, with a commit in
+  each shard. A search near a changed object waits for as long as its loan can't return. One shard pays nothing.

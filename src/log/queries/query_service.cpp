@@ -79,9 +79,13 @@ std::optional<proto::IndexReply> find_early_reply(const proto::IndexQuery& query
 
 }  // namespace
 
-void QueryService::handle_node_request(SessionId session, const std::string& bytes) {
+void QueryService::handle_node_request(ConnectionId connection, const std::string& bytes) {
   proto::IndexRequest request;
-  if (!sessions_.is_attached(session) || !request.ParseFromString(bytes)) return;
+  if (!request.ParseFromString(bytes)) return;
+  if (request.query().has_changed_loans())
+    return answer_loan_request(connection, std::move(request));
+  const SessionId session = sessions_.get_session(connection);
+  if (!sessions_.is_attached(session)) return;
   const RequestKey key{session, request.request_number()};
   if (!request_keys_.insert(key).second) return;
   if (rounds_.size() >= max_round_count) return send_reply(key, make_unready_reply());
@@ -129,6 +133,21 @@ Instant QueryService::poll(Instant now) {
   }
   const Instant read_time = reads_.poll(now);
   return rounds_.empty() ? read_time : std::min(read_time, next_check_time_);
+}
+
+void QueryService::answer_loan_request(ConnectionId connection, proto::IndexRequest request) {
+  const auto send_page = [this, connection,
+                          number = request.request_number()](proto::ShardPage page) {
+    page.set_request_number(number);
+    proto::IndexReply reply;
+    *reply.mutable_shard_page() = std::move(page);
+    proto::FromReplica message;
+    message.set_index_reply(reply.SerializeAsString());
+    peers_.send(connection, message);
+  };
+  // The node repeats a request without an answer.
+  std::ignore =
+      reads_.queue_read(std::move(*request.mutable_query()), /*needs_barrier=*/true, send_page);
 }
 
 void QueryService::start_round(Round round, Duration remote_delay) {

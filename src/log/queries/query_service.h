@@ -12,16 +12,17 @@ namespace nimbara::shard {
 // The nodes limit their requests in flight, and so the size of the replies.
 class QueryService {
  public:
-  QueryService(Environment& environment, const Authority& authority, SessionTable& sessions,
-               ShardLinks& links, DormantWaker& waker, RecordProposer& proposer,
-               UnsentCheck is_unsent)
+  QueryService(Environment& environment, const Authority& authority, PeerTable& peers,
+               SessionTable& sessions, ShardLinks& links, DormantWaker& waker,
+               RecordProposer& proposer, UnsentCheck is_unsent)
       : environment_(environment),
         authority_(authority),
+        peers_(peers),
         sessions_(sessions),
         links_(links),
         reads_(authority, waker, proposer, std::move(is_unsent)) {}
 
-  void handle_node_request(SessionId session, const std::string& bytes);
+  void handle_node_request(ConnectionId connection, const std::string& bytes);
   // `connection` is one that the leader of `source` has dialled.
   void handle_shard_request(ConnectionId connection, ShardId source, const std::string& bytes);
   void handle_shard_page(ShardId source, const std::string& bytes);
@@ -58,6 +59,8 @@ class QueryService {
   [[nodiscard]] ShardId get_own_shard() const {
     return ShardId{authority_.get_metadata().definition->shard()};
   }
+  // The node may belong to another shard.
+  void answer_loan_request(ConnectionId connection, proto::IndexRequest request);
   // The other shards are asked only after `remote_delay`.
   void start_round(Round round, Duration remote_delay = {});
   void request_missing_pages(std::uint64_t round_number, Round& round);
@@ -71,6 +74,7 @@ class QueryService {
 
   Environment& environment_;
   const Authority& authority_;
+  PeerTable& peers_;
   SessionTable& sessions_;
   ShardLinks& links_;
   ReadQueue reads_;

@@ -33,7 +33,7 @@ DistrictService::DistrictService(Environment& environment, const Authority& auth
       relay_(authority, events, links_),
       world_fields_(authority, peers, sessions, links_, proposer),
       imports_(authority, peers, links_, proposer),
-      queries_(environment, authority, sessions, links_, waker, proposer,
+      queries_(environment, authority, peers, sessions, links_, waker, proposer,
                std::bind_front(&OutboxSender::is_unsent, &outbox_)),
       filler_(authority, proposer),
       migrations_(authority, waker, proposer) {}
@@ -53,8 +53,7 @@ void DistrictService::handle_key_request(const Request& request) {
 }
 
 void DistrictService::handle_index_request(const Request& request) {
-  queries_.handle_node_request(sessions_.get_session(request.connection),
-                               request.message.index_request());
+  queries_.handle_node_request(request.connection, request.message.index_request());
 }
 
 void DistrictService::handle_world_field_version_request(const Request& request) {

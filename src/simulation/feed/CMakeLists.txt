@@ -1,2 +1,2 @@
 nimbara_add_library(simulation_feed nimbara_game_space nimbara_game_transaction
-  nimbara_log_client nimbara_objects nimbara_protocol)
+  nimbara_index nimbara_log_client nimbara_objects nimbara_protocol)

@@ -57,7 +57,12 @@ Rectangle make_door_area(Vector3 start, Vector3 end, std::int32_t wide_door_marg
 }  // namespace
 
 GhostFeed::GhostFeed(Environment& environment, LogLink& link)
-    : environment_(environment), own_feed_(link), neighbours_(environment, link_timeouts) {}
+    : environment_(environment),
+      own_feed_(link),
+      neighbours_(environment, link_timeouts),
+      changed_loans_([this, &link](ShardId shard, const proto::ToReplica& message) {
+        (shard == own_shard_ ? link : neighbours_.open_link(shard).link).send(message);
+      }) {}
 
 void GhostFeed::set_districts(const proto::WorldDefinition& definition) {
   definition_time_ = environment_.get_time();
@@ -67,6 +72,7 @@ void GhostFeed::set_districts(const proto::WorldDefinition& definition) {
   silence_threshold_ = Duration{1s} / definition.tick_hz() + max_update_delay;
   neighbours_.install_layout(definition);
   ghosts_.enable_merging();
+  changed_loans_.set_shard_count(definition.districts().size());
 }
 
 void GhostFeed::set_max_door_width(std::uint32_t width_mm) {
@@ -143,7 +149,13 @@ void GhostFeed::handle_message(ConnectionId connection, std::string_view bytes) 
   const auto [has_leader_changed, message] =
       neighbour->receive_message(connection, bytes, environment_.get_time());
   if (has_leader_changed || message) neighbour->silence_duration = {};
-  if (has_leader_changed) neighbour->feed.get_subscription().resubscribe();
+  if (has_leader_changed) {
+    neighbour->feed.get_subscription().resubscribe();
+    changed_loans_.handle_leader_change();
+  }
+  if (proto::IndexReply reply;
+      message && message->has_index_reply() && reply.ParseFromString(message->index_reply()))
+    changed_loans_.handle_page(neighbour->shard, reply.shard_page(), environment_.get_time());
   if (message && message->has_feed_update()) {
     merge_update(neighbour->shard, neighbour->feed, message->feed_update());
   }

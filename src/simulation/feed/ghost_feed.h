@@ -9,6 +9,7 @@
 #include "log_client/merged_store.h"
 #include "log_client/shard_link_pool.h"
 #include "protocol/codec/observations.h"
+#include "simulation/feed/changed_loan_tracker.h"
 #include "simulation/feed/shard_feed.h"
 
 namespace nimbara::simulation {
@@ -46,11 +47,19 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
   // Returns whether get_ghosts has everything that the node's own shard had saved at `time`.
   // Otherwise it asks for that.
   bool confirm_own_feed(Instant time, Instant now);
+  // Only for a city with several shards.
+  [[nodiscard]] ChangedLoanTracker& get_changed_loans() { return changed_loans_; }
   // Sends the new subscriptions, and ends those that were not requested recently.
   void flush_subscriptions(Instant now);
 
   // For the link to the node's own shard.
-  void resubscribe() { own_feed_.get_subscription().resubscribe(); }
+  void resubscribe() {
+    own_feed_.get_subscription().resubscribe();
+    changed_loans_.handle_leader_change();
+  }
+  void handle_loan_page(const proto::ShardPage& page) {
+    changed_loans_.handle_page(own_shard_, page, environment_.get_time());
+  }
   void apply_update(const proto::FeedUpdate& update) {
     merge_update(own_shard_, own_feed_, update);
   }
@@ -118,6 +127,7 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
   Rectangle own_area_;
   ShardFeed own_feed_;
   ShardLinkPool<Neighbour> neighbours_;
+  ChangedLoanTracker changed_loans_;
   MergedStore ghosts_{*this, *this};
   std::set<ObjectId> departed_ids_;  // The ghosts that have no source.
   Duration silence_threshold_{};

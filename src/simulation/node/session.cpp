@@ -108,8 +108,11 @@ void Session::dispatch_message(proto::FromReplica& message) {
       for (auto& [id, partition] : partitions_) partition.handle_key_reply(message.key_reply());
       break;
     case proto::FromReplica::kIndexReply:
-      if (proto::IndexReply reply; reply.ParseFromString(message.index_reply()))
-        context_.queries.handle_reply(std::move(reply), context_.environment.get_time());
+      if (proto::IndexReply reply; reply.ParseFromString(message.index_reply())) {
+        reply.has_shard_page()
+            ? ghost_feed_.handle_loan_page(reply.shard_page())
+            : context_.queries.handle_reply(std::move(reply), context_.environment.get_time());
+      }
       break;
     case proto::FromReplica::kMessage:
       // If the target has left, its next owner gets the message with the grant.
@@ -134,7 +137,6 @@ Instant Session::poll() {
   Instant deadline = inbox_.has_backlog() ? context_.environment.get_time() : Instant::max();
   for (auto& [id, partition] : partitions_) deadline = std::min(deadline, partition.poll());
   std::erase_if(partitions_, [](const auto& entry) { return entry.second.is_obsolete(); });
-  deadline = std::min(deadline, context_.changed_loans.poll());
   deadline = std::min(deadline, context_.queries.poll(context_.environment.get_time()));
   edit_progress_.poll();
   context_.outbox.flush_returned_inputs();

@@ -78,10 +78,13 @@ bool GhostSearch::prepare_feeds(SessionContext& context, PartitionWriter& writer
   Instant min_time = arrival_time;
   bool is_ready = true;
   if (arrival_time != Instant::min() && !context.definition.districts().empty()) {
-    const std::optional<Instant> restore_time = context.changed_loans.request_restore_time(
-        arrival_time, [&](MessageId loan, const Object& root) {
-          return needs_restore(*this, loan, root, context, writer);
-        });
+    const std::optional<Instant> restore_time =
+        context.ghost_feed.get_changed_loans().request_restore_time(
+            arrival_time,
+            [&](MessageId loan, const Object& root) {
+              return needs_restore(*this, loan, root, context, writer);
+            },
+            now);
     is_ready = restore_time.has_value();
     min_time = restore_time.value_or(Instant::min());
   }

@@ -6,7 +6,6 @@
 #include "game/transaction/content.h"
 #include "protocol/codec/world_field_map.h"
 #include "simulation/clock/world_clock.h"
-#include "simulation/writer/changed_loan_tracker.h"
 #include "simulation/writer/handler_profiler.h"
 #include "simulation/writer/leader_requests.h"
 #include "simulation/writer/outbox.h"
@@ -37,7 +36,6 @@ struct SessionContext {
   game::Content content{definition};  // That of the running scripts.
   ScriptLibrary scripts;
   QueryScheduler queries{outbox};
-  ChangedLoanTracker changed_loans{environment, queries};
   std::uint64_t job_count = 0;
   std::set<std::uint32_t> held_counters;  // As in HeldIds.
   bool are_gateways_overloaded = false;   // As in the latest HeartbeatReply.
