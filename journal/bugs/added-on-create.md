@@ -11,5 +11,8 @@
   1,000 into two that pay 500 must run nothing. Lowering it to 500 and adding a bonus of 500 must run the second. Both edits
   turn the same files into the same files, so no rule on text, file, position or count serves both. Objects of 0.3.0 also lack
   any record of which handlers ran. A name given by the author would decide it, but is a new feature.
-- **Tests.** In `tests/reproductions`, `open/added_on_create_skips_existing.js` shows the bug. Any fix must also pass
+- **A narrower rule,** which was not built, would run only the handlers of a new file while all other files are unchanged. It leaves the bug for
+  every other edit. It also breaks a world that relies on the manual of 0.5.0, "An object that has run one `on_create` never runs another": a new
+  file with a starter bonus would pay every existing character.
+- **Tests.** In `tests/system/reproductions`, `open/scripts/added_on_create_skips_existing.js` shows the bug. Any fix must also pass
   `fixed/on_create/on_create_runs_twice.js` and `fixed/on_create/on_create_resets_field.js`, which failed with the attempt.

@@ -21,7 +21,9 @@ inotify (`fixed/world_edits/up_applies_stalled_save_of_another_user`).
 
 **Given up** for a writer that precedes the reader, or is on another machine. Without a lease, the kernel shows an open
 descriptor only to its owner, and a file that is cut between two lines is a valid file. So the reader sees the same as
-for a finished save.
+for a finished save. A probe as `nobody` compared a root's file before and after its writer's `close`. A lease and `execve`, which
+would report `ETXTBSY`, failed with `EACCES` both times. `flock` and `lockf` succeeded both times, and the size and the times were equal. So the two
+states need opposite answers and look the same, and no longer wait helps, because a writer may pause for any time.
 
 **Tests.** `UpWaitsUntilTheWriterClosesAFile` in `process/world_commands`.
 
