@@ -24,23 +24,35 @@ proto::MessagePayload read_payload(const proto::Message& message) {
   return payload;
 }
 
-// Prefers the `mint` for the item's sender.
-void remove_minted_item(proto::ShardState& state, const KeptEffects::CreatedItem& item,
-                        const std::set<std::uint64_t>& imported_message_ids,
+bool can_mint_item(const proto::MessagePayload& payload, const KeptEffects::CreatedItem& item) {
+  const proto::StaffCommand::Mint& mint = payload.staff().command().mint();
+  return mint.type_name() == item.type_name &&
+         std::max<std::int64_t>(mint.quantity(), 1) == item.quantity;
+}
+
+// Both return whether they have found a `mint` of `item`: with needs_sender, one for its sender.
+bool take_consumed_order(std::vector<KeptEffects::ConsumedMessage>& messages,
+                         const KeptEffects::CreatedItem& item, bool needs_sender) {
+  const auto order = std::ranges::find_if(messages, [&](const auto& message) {
+    proto::MessagePayload payload;
+    return message.shard == item.shard && (!needs_sender || message.target == item.sender) &&
+           payload.ParseFromString(message.payload) && can_mint_item(payload, item);
+  });
+  if (order == messages.end()) return false;
+  messages.erase(order);
+  return true;
+}
+
+bool remove_minted_item(proto::ShardState& state, const KeptEffects::CreatedItem& item,
+                        bool needs_sender, const std::set<std::uint64_t>& imported_message_ids,
                         std::vector<std::string>& repairs) {
   auto& messages = *state.mutable_messages();
-  auto order = messages.end();
-  for (auto message = messages.begin(); message != messages.end(); ++message) {
-    if (!imported_message_ids.contains(message->id())) continue;
-    const proto::StaffCommand::Mint mint = read_payload(*message).staff().command().mint();
-    if (mint.type_name() == item.type_name &&
-        std::max<std::int64_t>(mint.quantity(), 1) == item.quantity &&
-        (order == messages.end() ||
-         (order->target() != item.sender && message->target() == item.sender))) {
-      order = message;
-    }
-  }
-  if (order == messages.end()) return;
+  const auto order = std::ranges::find_if(messages, [&](const proto::Message& message) {
+    return imported_message_ids.contains(message.id()) &&
+           (!needs_sender || message.target() == item.sender) &&
+           can_mint_item(read_payload(message), item);
+  });
+  if (order == messages.end()) return false;
   repairs.push_back(fmt::format(
       "the `mint` in message {} creates no '{}' for object {}, because lost records have created "
       "item {} and sent it to another shard",
@@ -49,6 +61,7 @@ void remove_minted_item(proto::ShardState& state, const KeptEffects::CreatedItem
   // Without goods, the command still reports its outcome.
   payload.mutable_staff()->mutable_command()->mutable_mint()->clear_type_name();
   order->set_payload(payload.SerializeAsString());
+  return true;
 }
 
 }  // namespace
@@ -73,8 +86,15 @@ void remove_executed_commands(std::span<proto::ShardState> states, const KeptEff
     auto& messages = *state.mutable_messages();
     messages.erase(std::remove_if(messages.begin(), messages.end(), is_executed), messages.end());
   }
-  for (const KeptEffects::CreatedItem& item : effects.created_items)
-    remove_minted_item(states[item.shard], item, imported_message_ids, repairs);
+  std::vector<KeptEffects::ConsumedMessage> consumed_messages = effects.consumed_messages;
+  std::vector<KeptEffects::CreatedItem> items = effects.created_items;
+  for (const bool needs_sender : {true, false}) {
+    std::erase_if(items, [&](const KeptEffects::CreatedItem& item) {
+      return take_consumed_order(consumed_messages, item, needs_sender) ||
+             remove_minted_item(states[item.shard], item, needs_sender, imported_message_ids,
+                                repairs);
+    });
+  }
 }
 
 }  // namespace nimbara

@@ -13,7 +13,7 @@ namespace nimbara {
 
 // Removes the pending returns whose deliveries `effects` has. For each of its created items, it
 // removes the item from one `mint` among `imported_message_ids`, which lost records may have
-// consumed.
+// consumed, unless one of its consumed messages accounts for the item.
 void remove_executed_commands(std::span<proto::ShardState> states, const KeptEffects& effects,
                               const std::set<std::uint64_t>& imported_message_ids,
                               std::vector<std::string>& repairs);

@@ -18,10 +18,18 @@ struct KeptEffects {
     std::int64_t quantity = 0;
   };
 
+  // It does not arrive again, because its target has left `shard` with its effect.
+  struct ConsumedMessage {
+    std::uint32_t shard = 0;
+    std::uint64_t target = 0;
+    std::string payload;
+  };
+
   std::set<std::uint32_t> sending_shards;  // Of any group, loan or message.
   std::vector<std::string> payloads;       // Of the messages that are not returned.
   std::set<std::uint64_t> root_ids;        // Of the groups.
   std::vector<CreatedItem> created_items;
+  std::vector<ConsumedMessage> consumed_messages;
   bool is_incomplete = false;  // The logs may no longer have a sending of sending_shards.
 };
 

@@ -252,6 +252,11 @@ bool TransferRepair::may_have_consumed(ShardId source, const proto::ForwardedMes
   });
 }
 
+void TransferRepair::add_consumed_message(std::uint32_t shard, const proto::Message& message) {
+  if (!message.is_returned())
+    consumed_messages_.push_back({shard, message.target(), message.payload()});
+}
+
 void TransferRepair::collect_lost_lendings(Arrivals& arrivals) const {
   for (std::uint32_t shard = 0; shard < shards_.size(); ++shard) {
     arrivals.deleted_ids.insert(logs_[shard].deleted_ids.begin(), logs_[shard].deleted_ids.end());
@@ -347,6 +352,7 @@ Arrivals TransferRepair::collect_lost_imports(std::vector<std::string>& repairs)
           repairs.push_back(
               fmt::format("the {} is lost unless its target had it before it left shard {}",
                           describe_message(forwarded.message()), to_number(destination)));
+          add_consumed_message(to_number(destination), forwarded.message());
           skip_items();
           continue;
         }
@@ -385,6 +391,7 @@ void TransferRepair::erase_sent_messages(std::span<proto::ShardState> states,
       if (!lost_sendings_[shard].root_epochs.contains(message.target())) return false;
       repairs.push_back(fmt::format("the target of the {} has had it before it left shard {}",
                                     describe_message(message), shard));
+      add_consumed_message(shard, message);
       message.clear_amount();
       return message.items().empty();
     };
@@ -421,6 +428,7 @@ std::vector<KeptEffects::CreatedItem> TransferRepair::list_created_items(
 
 KeptEffects TransferRepair::list_kept_effects() const {
   KeptEffects effects{.sending_shards = unread_source_shards_,
+                      .consumed_messages = consumed_messages_,
                       .is_incomplete = !unread_source_shards_.empty()};
   for (std::uint32_t shard = 0; shard < lost_sendings_.size(); ++shard) {
     const LostSendings& lost = lost_sendings_[shard];

@@ -70,6 +70,7 @@ class TransferRepair {
   // By id: each copy of an item in the lost imports of one shard that don't arrive again.
   using SkippedItems = std::map<std::uint64_t, std::vector<const proto::Object*>>;
 
+  void add_consumed_message(std::uint32_t shard, const proto::Message& message);
   void collect_lost_lendings(Arrivals& arrivals) const;
   void collect_deleted_copies(Arrivals& arrivals) const;
   [[nodiscard]] std::vector<proto::Object> list_retained_items(ShardId shard,
@@ -85,6 +86,7 @@ class TransferRepair {
   std::vector<LostSendings> lost_sendings_;  // By source.
   // The lost sendings whose amounts the surviving records have taken from their senders.
   std::set<std::uint64_t> paid_message_ids_;
+  std::vector<KeptEffects::ConsumedMessage> consumed_messages_;
   std::set<std::uint32_t> unread_source_shards_;  // Some of their lost sendings may be trimmed.
 };
 
