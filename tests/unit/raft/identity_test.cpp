@@ -1,4 +1,5 @@
 // A replica counts only under the id that the membership records, also while that changes.
+#include <fmt/core.h>
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
