@@ -24,3 +24,13 @@ An independent model tester found both.
   repair now registers the names of `webhook_starts.json` before it. Test: `repair_hides_gap_from_webhook.js`. A backup that has no
   history names no webhook, so the first ones that are configured after its restore get `has_gap`, even if they are new. Test:
   `restore_without_history_hides_gap.js`.
+
+## Two faults of those fixes
+
+An independent model tester of the operator's tools found both.
+
+- **The first webhook of a repaired city got a gap message for each page of old events.** A city without webhooks looked like one that had lost
+  their names. The repair now saves that it knows all names. After a restore without a history, a page that ends before the start no longer reports its
+  dropped events. Test: `late_webhook_reports_old_gaps.js`.
+- **A restart before the first contact with a replica skipped the backlog after a lost disk.** That the disk was new was only in memory. Each start in
+  `webhook_starts.json` now has it. Test: `second_start_skips_webhook_entries.js`.

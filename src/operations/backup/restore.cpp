@@ -389,6 +389,8 @@ RestoreResult write_repaired_data(storage::FileSystem& file_system, RepairedCut 
       const history::WebhookStarts starts(file);
       for (const auto& [name, start] : starts.get_starts())
         std::ignore = indexer.get_writer().register_webhook(name);
+      // No webhook has this name. Its row says that no name is lost, so every other one is new.
+      std::ignore = indexer.get_writer().register_webhook("");
     } catch (const std::runtime_error& error) {
       spdlog::warn("no webhook is told of the gap: {}", error.what());
     }

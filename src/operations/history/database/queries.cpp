@@ -266,9 +266,9 @@ FeedPage HistoryReader::read_feed(const FeedQuery& query) const {
   if (page.entries.size() == query.limit || byte_count >= query.max_text_byte_count) {
     page.next_after_sequence = page.entries.back().sequence;
   }
-  page.has_gap =
-      has_gap_between(database, query.after_sequence, page.next_after_sequence) ||
-      has_dropped_events(database, patterns, query.after_sequence, page.next_after_sequence);
+  page.has_log_gap = has_gap_between(database, query.after_sequence, page.next_after_sequence);
+  page.has_gap = page.has_log_gap || has_dropped_events(database, patterns, query.after_sequence,
+                                                        page.next_after_sequence);
   page.has_more = page.next_after_sequence < last_sequence;
   return page;
 }

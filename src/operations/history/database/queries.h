@@ -46,6 +46,7 @@ struct FeedPage {
   // A Gap lies between the query's cursor and next_after_sequence, or dropped events of its names
   // may.
   bool has_gap = false;
+  bool has_log_gap = false;  // The first of those two causes.
 };
 
 struct SceneQuery {

@@ -109,11 +109,16 @@ class HistoryService::Implementation final : public FollowerProcess {
     if (!options_.sequence_limit_file.empty())
       indexer_.get_writer().open_sequence_limit(options_.sequence_limit_file);
     const auto first_cursor = indexer_.get_writer().find_lost_webhook_cursor();
+    const bool is_disk_new =
+        webhook_starts_.is_file_new() &&
+        std::ranges::all_of(indexer_.get_writer().read_cursors(),
+                            [](const auto& entry) { return entry.second.log_index == LogIndex{}; });
     for (const WebhookOptions& webhook : options_.configuration.webhooks) {
       // A release without starts may have sent any entry to a webhook that has a cursor.
-      webhook_starts_.add_webhook(webhook.name, indexer_.get_writer().has_webhook(webhook.name)
-                                                    ? 0
-                                                    : to_time_us(host_.get_wall_time()));
+      webhook_starts_.add_webhook(
+          webhook.name,
+          indexer_.get_writer().has_webhook(webhook.name) ? 0 : to_time_us(host_.get_wall_time()),
+          is_disk_new);
       const std::uint64_t sequence =
           indexer_.get_writer().register_webhook(webhook.name, first_cursor);
       saved_sequences_[webhook.name] = sequence;
@@ -125,8 +130,6 @@ class HistoryService::Implementation final : public FollowerProcess {
     for (const ShardProgress& progress : reader_.read_progress()) {
       initial_database_indexes_[progress.shard] = progress.log_index;
     }
-    is_database_new_ = std::ranges::all_of(
-        initial_database_indexes_, [](const auto& entry) { return entry.second == LogIndex{}; });
     if (!options_.metrics_address.empty()) {
       metrics_server_.emplace(options_.metrics_address, loop_, [this] {
         HealthReport report = report_health();
@@ -295,9 +298,7 @@ class HistoryService::Implementation final : public FollowerProcess {
          shard = get_successor(shard)) {
       bool has_changed = webhook_starts_.record_index(
           shard, follower_.find_cursor_record(shard).value_or(LogIndex{}));
-      // After the loss of a former console's disk, a name may be as old as that console.
-      if (webhook_starts_.is_file_new() && is_database_new_)
-        has_changed |= webhook_starts_.lower_index(shard, indexer_.get_first_reader_index(shard));
+      has_changed |= webhook_starts_.lower_index(shard, indexer_.get_first_reader_index(shard));
       if (!has_changed) continue;
       for (WebhookSender& webhook : webhooks_)
         webhook.set_start(webhook_starts_.get_start(webhook.get_status().name));
@@ -438,7 +439,6 @@ class HistoryService::Implementation final : public FollowerProcess {
   std::set<ShardId>
       registered_shards_;  // Their logs were sent the index of their latest checkpoint.
   WebhookStarts webhook_starts_{options_.webhook_start_file};
-  bool is_database_new_ = false;
   std::deque<WebhookSender> webhooks_;
   std::map<std::string, std::uint64_t> saved_sequences_;  // By webhook.
   std::optional<PurgeRequest> purge_request_;

@@ -110,7 +110,11 @@ FeedPage WebhookSender::read_page(std::uint64_t cursor, std::size_t limit) const
   FeedPage page = reader_.read_feed({cursor, options_.event_names, limit,
                                      !options_.includes_private_text, max_batch_text_byte_count});
   const std::lock_guard lock(mutex_);
+  const bool ends_at_entry =
+      !page.entries.empty() && page.entries.back().sequence == page.next_after_sequence;
   std::erase_if(page.entries, [&](const Entry& entry) { return start_.follows_entry(entry); });
+  // The events that were dropped between those entries precede the start too.
+  if (ends_at_entry && page.entries.empty()) page.has_gap = page.has_log_gap;
   return page;
 }
 

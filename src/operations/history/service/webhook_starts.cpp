@@ -29,15 +29,16 @@ WebhookStarts::WebhookStarts(std::filesystem::path file)
   }
   try {
     for (const nlohmann::json& start : nlohmann::json::parse(net::read_file(file_)))
-      starts_[start.at("name")] = {start.at("time_us"), start.at("indexes")};
+      starts_[start.at("name")] = {start.at("time_us"), start.at("indexes"),
+                                   start.value("may_be_older", false)};
   } catch (const nlohmann::json::exception& error) {
     throw std::runtime_error(
         fmt::format("{} is damaged, and may be deleted: {}", file_.string(), error.what()));
   }
 }
 
-void WebhookStarts::add_webhook(const std::string& name, std::int64_t time_us) {
-  if (starts_.try_emplace(name, WebhookStart{time_us}).second) write_file();
+void WebhookStarts::add_webhook(const std::string& name, std::int64_t time_us, bool may_be_older) {
+  if (starts_.try_emplace(name, WebhookStart{time_us, {}, may_be_older}).second) write_file();
 }
 
 bool WebhookStarts::record_index(ShardId shard, LogIndex index) {
@@ -51,6 +52,7 @@ bool WebhookStarts::lower_index(ShardId shard, LogIndex index) {
 bool WebhookStarts::set_index(ShardId shard, LogIndex index, bool may_lower) {
   bool has_changed = false;
   for (auto& [name, start] : starts_) {
+    if (may_lower && !start.may_be_older) continue;
     if (to_number(shard) >= start.indexes.size()) start.indexes.resize(to_number(shard) + 1);
     LogIndex& saved_index = start.indexes[to_number(shard)];
     if (index == LogIndex{} || (saved_index != LogIndex{} && !(may_lower && index < saved_index)))
@@ -64,8 +66,12 @@ bool WebhookStarts::set_index(ShardId shard, LogIndex index, bool may_lower) {
 
 void WebhookStarts::write_file() const {
   nlohmann::json starts = nlohmann::json::array();
-  for (const auto& [name, start] : starts_)
-    starts.push_back({{"name", name}, {"time_us", start.time_us}, {"indexes", start.indexes}});
+  for (const auto& [name, start] : starts_) {
+    starts.push_back({{"name", name},
+                      {"time_us", start.time_us},
+                      {"indexes", start.indexes},
+                      {"may_be_older", start.may_be_older}});
+  }
   storage::PosixFileSystem file_system;
   storage::write_file_atomically(file_system, file_, format_json(starts) + "\n");
 }

@@ -14,6 +14,8 @@ struct WebhookStart {
   std::int64_t time_us = 0;  // The console's wall time; 0 if no entry precedes the start.
   // By shard, the index of the console's first cursor record since then; 0 until it is saved.
   std::vector<LogIndex> indexes;
+  // After the loss of a former console's disk, the name may be as old as that console.
+  bool may_be_older = false;
 
   // Both must agree, because the clocks may differ, and a replica may answer late.
   [[nodiscard]] bool follows_entry(const Entry& entry) const;
@@ -27,10 +29,10 @@ class WebhookStarts {
 
   [[nodiscard]] bool is_file_new() const { return is_file_new_; }
   // Has no effect if `name` has a start.
-  void add_webhook(const std::string& name, std::int64_t time_us);
+  void add_webhook(const std::string& name, std::int64_t time_us, bool may_be_older = false);
   // Sets the index of `shard` in each start that lacks it. Returns whether any did.
   [[nodiscard]] bool record_index(ShardId shard, LogIndex index);
-  // Likewise, but also in each start that has a higher index.
+  // Sets it in each start with may_be_older that lacks it, or has a higher one.
   [[nodiscard]] bool lower_index(ShardId shard, LogIndex index);
   [[nodiscard]] const std::map<std::string, WebhookStart>& get_starts() const { return starts_; }
   [[nodiscard]] const WebhookStart& get_start(const std::string& name) const {
