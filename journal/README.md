@@ -183,6 +183,7 @@ The [manual](../docs) describes the present.
 - [What the code assumes about its libraries](library-assumptions.md)
 - [Limits and checks that had been loosened](loosened-limits.md)
 - [Reports that were seen once](suspected-bugs.md)
+- [The untried leads of the testers of 0.5.0](leads.md)
 - [Weakened checks and replaced tests](weakened-checks.md)
 - [What the fixes since 0.5.0 cost](festival-after-0.5.0.md)
 - [The independent audit](independent-audit.md)
