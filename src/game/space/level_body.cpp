@@ -142,7 +142,8 @@ bool test_passage(
     std::size_t max_test_count, std::optional<Vector3> carrier = {}) {
   const Terrain& terrain = obstacles.get_terrain();
   const level::LoadedLevel* level = terrain.find_level(start.instance);
-  if (level == nullptr || level->collision == nullptr) return false;
+  if (level == nullptr) return true;  // The node still loads the instance's first level.
+  if (level->collision == nullptr) return false;
   const std::vector<level::Triangle> triangles = collect_box_triangles(
       obstacles, start,
       static_cast<std::int32_t>(get_distance(start.position, end)) + 2 * quanta_per_meter, carrier);
@@ -177,7 +178,9 @@ BodyStep step_level_body(const ObstacleMap& obstacles, const Object& root,
 
 bool can_body_pass(const ObstacleMap& obstacles, const Pose& start, Vector3 end) {
   // One action may detach hundreds of riders, beside a dense mesh.
-  return test_passage(obstacles, start, end, physics::can_reach_position, /*max_test_count=*/5'000);
+  const double distance_m = std::min(to_meters(get_distance(start.position, end)), 200.0);
+  const auto max_test_count = static_cast<std::size_t>(5'000 + 500 * distance_m);
+  return test_passage(obstacles, start, end, physics::can_reach_position, max_test_count);
 }
 
 bool can_pull_body(const ObstacleMap& obstacles, const Pose& start, Vector3 end, SpeedLimit limit) {

@@ -602,6 +602,37 @@ TEST_F(LevelMovementTest, ReportedFallExceedsTheSpeedLimitWithoutALevel) {
     ASSERT_TRUE(try_report(485, std::max(0.0, 40 - 4.905 * step * step / 400))) << step;
 }
 
+TEST_F(LevelMovementTest, RiderOfADistantTrailerOnFreeGroundStaysThere) {
+  const ObjectId trailer = add_car();
+  const ObjectId truck = add_object(game::make_player_vehicle({}, make_pose(482, 100)));
+  add_level(make_boxes({{make_pose(0, 0, -1), make_pose(1'000, 1'000, 0)},
+                        {make_pose(470, 0), make_pose(471, 1'000, 5)},
+                        {make_pose(495, 0), make_pose(496, 1'000, 5)}}));
+  start_with_content("");
+  ASSERT_EQ(run_action(alice_, game::make_teleport_action(truck, make_pose(485, 290))),
+            proto::RESULT_OK);
+  ASSERT_EQ(run_action(alice_, make_action(trailer, "mount {}")), proto::RESULT_OK);
+  ASSERT_EQ(run_action(alice_, game::make_attach_action(trailer, truck)), proto::RESULT_OK);
+
+  ASSERT_EQ(run_action(alice_, make_action({}, "dismount {}")), proto::RESULT_OK);
+
+  EXPECT_EQ(get_object(alice_).pose.position, make_pose(485, 100).position);
+}
+
+TEST_F(LevelMovementTest, RiderOfATrailerStaysThereWhileTheFirstLevelLoads) {
+  const ObjectId trailer = add_car();
+  const ObjectId truck = add_object(game::make_player_vehicle({}, make_pose(482, 100)));
+  start_with_content("");
+  ASSERT_EQ(run_action(alice_, game::make_attach_action(trailer, truck)), proto::RESULT_OK);
+  ASSERT_EQ(run_action(alice_, make_action(trailer, "mount {}")), proto::RESULT_OK);
+  west_host_.background_delay = {2s, 2s};
+  replace_level(make_boxes({{make_pose(0, 0, -1), make_pose(1'000, 200, 0)}}));
+
+  ASSERT_EQ(run_action(alice_, make_action({}, "dismount {}")), proto::RESULT_OK);
+
+  EXPECT_EQ(get_object(alice_).pose.position, make_pose(485, 100).position);
+}
+
 TEST_F(LevelMovementTest, RiderWhoLogsOutInATrailerInsideTheRampStaysAboveIt) {
   const ObjectId trailer = add_car();
   const ObjectId truck = add_object(game::make_player_vehicle({}, make_pose(482, 100)));
