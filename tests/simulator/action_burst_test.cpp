@@ -19,18 +19,24 @@ constexpr auto source = R"(
 
 class ActionBurstTest : public testing::Test {
  protected:
-  // The first player is the bystander.
+  // The first player is the bystander. One node has all partitions, of which there are 1 or 4.
   void start_city(std::size_t player_count, Duration work_duration,
-                  bool is_bystander_privileged = false) {
+                  bool is_bystander_privileged = false, std::size_t partition_count = 1) {
     WorldBuilder builder = make_uniform_world();
     std::vector<ObjectId> characters(player_count);
-    for (ObjectId& id : characters) id = builder.add_character(make_pose(50, 50), 0);
+    for (std::size_t index = 0; index < player_count; ++index) {
+      const std::size_t corner = index % partition_count;
+      characters[index] =
+          builder.add_character(make_pose(corner % 2 == 0 ? 50 : 450, corner < 2 ? 50 : 450), 0);
+    }
     proto::CreateWorld world = builder.get_world();
     world.mutable_definition()->set_content(script::make_content(source).SerializeAsString());
-    city_.emplace(/*seed=*/1, world, std::vector<ObjectId>{}, /*node_count=*/1);
+    city_.emplace(/*seed=*/1, world, std::vector<ObjectId>{}, /*node_count=*/partition_count);
     for (const ObjectId id : characters)
       city_->add_player(id, is_bystander_privileged && id == characters.front());
+    for (SimulatedHost* node : city_->nodes | std::views::drop(1)) node->kill();
     city_->cluster.run_for(3s);
+    EXPECT_EQ(city_->get_authority().get_metadata().map.partitions_size(), partition_count);
     city_->nodes[0]->script_instruction_duration = work_duration / 900'000;
   }
 
@@ -100,6 +106,17 @@ TEST_F(ActionBurstTest, SustainedOverloadWithLookupsIsShed) {
   EXPECT_GT(report.result_counts[proto::RESULT_OK], 350);
   EXPECT_GT(report.result_counts[proto::RESULT_RATE_LIMITED], 0);
   EXPECT_EQ(report.result_counts.size(), 2);
+}
+
+// Consecutive actions are for different partitions, and need five times the node's capacity.
+TEST_F(ActionBurstTest, OverloadOfSeveralPartitionsIsShed) {
+  start_city(40, 15ms, /*is_bystander_privileged=*/false, /*partition_count=*/4);
+  OpenLoopLoad load(*city_, make_script_action("work"));
+  OpenLoopLoad::Report report = load.run_load(10s, /*interval=*/120ms);
+  EXPECT_LE(report.longest_wait_s, 5);
+  EXPECT_GT(report.result_counts[proto::RESULT_RATE_LIMITED], 0);
+  for (const SimulatedCity::Player& player : city_->players)
+    EXPECT_LT(player.get_process().get_client().get_clock_rate(), 0.2);
 }
 
 }  // namespace

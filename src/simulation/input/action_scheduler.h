@@ -38,6 +38,8 @@ class ActionScheduler {
   void record_wait(ObjectId actor);
   // A refusal for overload is no part of its actor's share.
   void record_refusal(Duration duration);
+  // Defers all actors until the next poll.
+  void spend_budget() { spent_time_ = time_budget; }
   [[nodiscard]] bool is_budget_spent() const { return spent_time_ >= time_budget; }
   [[nodiscard]] bool has_deferred_actors() const { return !deferred_ids_.empty(); }
 

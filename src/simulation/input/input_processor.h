@@ -29,6 +29,7 @@ class InputProcessor {
 
   // Renews the time budget of actions.
   void start_poll(Instant now) { scheduler_.start_poll(now); }
+  void spend_budget() { scheduler_.spend_budget(); }
   // True while the partition must step at the lowest clock rate.
   [[nodiscard]] bool is_overloaded() const { return scheduler_.is_overloaded(); }
   // Returns whether handle_input would apply `input` as a login now. Gateways repeat a login.

@@ -39,6 +39,8 @@ class Partition {
   // Both return false if they concern no character of this partition.
   bool handle_input(proto::Input& input);
   bool handle_target_reply(const proto::TargetReply& reply);
+  // Until the next poll, new actions only queue for their turns.
+  void defer_actions() { inputs_.spend_budget(); }
   void record_unreachable_target(ObjectId id) { inputs_.record_unreachable_target(id); }
   void handle_key_reply(const proto::KeyReply& reply) { scripts_.handle_key_reply(reply); }
   // The message's target is in this partition.

@@ -133,6 +133,10 @@ void Session::dispatch_message(proto::FromReplica& message) {
 Instant Session::poll() {
   finish_level_load();
   finish_script_load();
+  // Actions must wait in their partitions, which share the time, slow their clocks and shed load.
+  if (inbox_.has_backlog()) {
+    for (auto& [id, partition] : partitions_) partition.defer_actions();
+  }
   inbox_.poll();
   Instant deadline = inbox_.has_backlog() ? context_.environment.get_time() : Instant::max();
   for (auto& [id, partition] : partitions_) deadline = std::min(deadline, partition.poll());
