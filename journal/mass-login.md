@@ -112,3 +112,9 @@ for that run to show it. The report now has each class's p99 over all samples, s
 
 Nothing was run above 10,000. The leader's feed and apply threads used 0.83 and 0.77 cores there on separate machines, before these changes, so
 they bound one shard. Logins into other shards get no predicted areas, because only shard 0 is sampled.
+
+## Logins over 5 s
+
+With 10,000 players, the p99 of simultaneous logins was 3.1 to 7.2 s. In the worst run the leader lost about 40% of its CPU time; the others were not traced.
+`SimultaneousLoginTest.KnownDefectLoginsAtABusyLeaderExceedFiveSeconds` has that cause with 121 players and 6 ms for each of the replicas' messages. In six seeds,
+they took 8.4 to 11.9 s, and six players 1.9 to 2.7 s. No fix was attempted: no order of logins shortens the last one.

@@ -17,6 +17,9 @@ replicas' start took longer each time, so they had probably not finished their c
 `scenarios/full_restart.toml` therefore restarts the replicas only after their notice of 3 s. Its one run had four CPUs of a busy machine for the servers and the bots, and was invalid by the
 bots' lag. It stalled for 5.6, 4.6 and 4.7 s, which include those 3 s, and violated only the limit of 5 s and the view completeness.
 
+`OutageTest.KnownDefectLateRestartOfEveryProcessOnBusyCpusExceedsFiveSeconds` scales that down, with a CPU cost for each received message. Its three seeds stalled for 3.3 s
+at 1 ms, 3.5 s at 2 ms, and 7.7 to 9.0 s at 4 ms, at which the city answers in 1.7 s without a restart. It has no cost for the replay. No fix was attempted.
+
 `scenarios/stalls/restart_up.js` restarts `nimbara up`, which waits for the exits.
 
 | City, with 1,000 bots on the same four CPUs, without TLS | Stalls |

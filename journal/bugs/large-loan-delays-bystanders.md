@@ -34,3 +34,6 @@ that run a fifteenth of the time, on four CPUs that other tests shared, the long
 4.6 and 6.3 s after. That still misses 5 s, and changes how stored records are applied, so it was not kept. Every hop still parses, copies and serializes
 the message in one call. A third of the profile before it was TLS handshakes, probably of the leaders' probes of each other. With a cheaper key exchange,
 one run on a busier machine still waited 17 s.
+
+**A later profile** of the replicas and nodes, without starvation, was flat: `memmove` had 4.6%, and no function of the project over 2.3%. Each replica had 10 to 18% of the samples,
+and each node 6 to 10%. So no local change gains the factor that is needed, and none was attempted.

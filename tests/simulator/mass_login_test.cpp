@@ -1,21 +1,29 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/simulator/scripted_city.h"
 
 namespace nimbara {
 namespace {
+
+const CityOptions grid_options{
+    .node_count = 1, .gateway_count = 3, .are_gateways_advertised = true};
+
+std::vector<ObjectId> add_character_grid(WorldBuilder& builder) {
+  std::vector<ObjectId> characters;
+  for (int x_m = 128; x_m < 2'800; x_m += 256) {
+    for (int y_m = 128; y_m < 2'800; y_m += 256)
+      characters.push_back(builder.add_character(make_pose(x_m, y_m), 0));
+  }
+  return characters;
+}
 
 // The parameter is the number of seconds from the city's start to the logins.
 using MassLoginTest = testing::TestWithParam<int>;
 
 TEST_P(MassLoginTest, PlayersOfAColdStartLogInAtTheirFinalGateways) {
   WorldBuilder builder(/*side_m=*/3'000);
-  std::vector<ObjectId> characters;
-  for (int x_m = 128; x_m < 2'800; x_m += 256) {
-    for (int y_m = 128; y_m < 2'800; y_m += 256)
-      characters.push_back(builder.add_character(make_pose(x_m, y_m), 0));
-  }
-  ScriptedCity city(
-      /*seed=*/1, builder.get_world(), {},
-      CityOptions{.node_count = 1, .gateway_count = 3, .are_gateways_advertised = true});
+  const std::vector<ObjectId> characters = add_character_grid(builder);
+  ScriptedCity city(/*seed=*/1, builder.get_world(), {}, grid_options);
   city.cluster.run_for(GetParam() * 1s);
 
   for (const ObjectId character : characters) city.add_player(character);
@@ -35,6 +43,32 @@ TEST_P(MassLoginTest, PlayersOfAColdStartLogInAtTheirFinalGateways) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Delays, MassLoginTest, testing::Values(0, 3));
+
+// Returns the time until `player_count` players, which start at once, are all logged in.
+Duration measure_logins(std::size_t player_count) {
+  WorldBuilder builder(/*side_m=*/3'000);
+  const std::vector<ObjectId> characters = add_character_grid(builder);
+  ScriptedCity city(/*seed=*/1, builder.get_world(), {}, grid_options);
+  city.cluster.run_for(3s);
+  for (const SimulatedCity::Replica& replica : city.replicas)
+    replica.host->send_duration = replica.host->receive_duration = 6ms;
+  const Instant start_time = city.cluster.get_scheduler().get_time();
+  for (const ObjectId character : std::span(characters).first(player_count))
+    city.add_player(character);
+  for (const SimulatedCity::Player& player : city.players) {
+    city.wait_until(
+        "a login", [&] { return player.get_process().is_active(); }, 60s);
+  }
+  return city.cluster.get_scheduler().get_time() - start_time;
+}
+
+// Expected to fail: a known issue of README.md. Costly messages stand in for 10,000 players. No
+// login is refused or queued, so the last one waits for the leader's work on all others.
+TEST(SimultaneousLoginTest, KnownDefectLoginsAtABusyLeaderExceedFiveSeconds) {
+  EXPECT_LT(measure_logins(/*player_count=*/6), 5s);
+  const Duration duration = measure_logins(/*player_count=*/121);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration, 5s), "duration");
+}
 
 }  // namespace
 }  // namespace nimbara

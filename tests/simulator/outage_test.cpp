@@ -1,4 +1,6 @@
 // The city serves soon after an outage of a whole shard or of every process.
+#include <gtest/gtest-spi.h>
+
 #include "tests/simulator/open_loop_load.h"
 
 namespace nimbara {
@@ -43,6 +45,24 @@ TEST_P(OutageTest, RestartOfEveryProcessWaitsForNoTimeout) {
   }
   EXPECT_LT(measure_stall_s(), 0.8);
   city_.expect_no_violations();
+}
+
+// Expected to fail: a known issue of README.md. As in scenarios/full_restart.toml, the replicas
+// start after 3 s. The election, the sessions and one takeover per node then follow each other.
+TEST_P(OutageTest, KnownDefectLateRestartOfEveryProcessOnBusyCpusExceedsFiveSeconds) {
+  const auto measure_restart_s = [&] {
+    for (SimulatedHost* host : list_servers()) host->kill();
+    for (SimulatedHost* host : city_.nodes) host->restart();
+    for (SimulatedHost* host : city_.gateways) host->restart();
+    std::ignore = load_.run_load(3s, /*interval=*/1s);
+    for (const SimulatedCity::Replica& replica : city_.replicas) replica.host->restart();
+    return load_.run_load(10s, /*interval=*/1s).longest_wait_s;
+  };
+  EXPECT_LT(measure_restart_s(), 5);
+  for (SimulatedHost* host : list_servers()) host->receive_duration = 4ms;
+  EXPECT_LT(load_.run_load(6s, /*interval=*/1s).longest_wait_s, 5);
+  const double stall_s = measure_restart_s();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stall_s, 5), "stall_s");
 }
 
 TEST_P(OutageTest, BusyShardServesSoonAfterAPauseOfNinetySeconds) {
