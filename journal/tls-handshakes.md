@@ -98,3 +98,14 @@ up to a quarter. A lower priority for the handshakes would keep such a gateway f
 `HandshakePoolTest.KnownDefectHandshakesTakeCpuTimeFromASaturatedLoop` shows that loss. It stays open: on a CPU without spare time, every handshake
 takes its time from the loop, and a gateway can't tell a flood from the clients of a failed neighbour before the handshake. Pacing the threads to 6% of a
 saturated CPU was only reasoned about. It would admit about 50 handshakes with P-384 per second, so those clients would wait far over 5 s.
+
+**Failed attempt: a lower priority.** A running gateway with two handshake threads was pinned to one CPU, beside a spinning process that stood in for a saturated loop. A client opened 300 connections at once,
+twice for each row.
+
+| Nice value | The handshakes' share of the CPU | X25519 | P-384 |
+|---|---|---|---|
+| 5, as today | 35 to 39% | 0.5 and 0.6 s | 3.6 and 3.9 s |
+| 14 | 8% | 2.4 and 3.0 s | 70 and 67 completed before the timeout of 5 s |
+
+So the lower priority turns a slowdown of established players into refused logins, and it was not kept. A share that grows with the handshakes that end in a login
+could separate the two cases, but was not built.
