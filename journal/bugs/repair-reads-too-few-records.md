@@ -7,10 +7,14 @@
 | A gift and a character were lost, although the segments had their departures. | A sending is the result of applying a record, so it needs an earlier state, and a replica keeps only two checkpoints. | The repair also replays from the history's checkpoint, for which the replicas retain their entries. | `repair_ignores_retained_records.js` |
 | The same, after one replica had rejoined from a snapshot. | It read one replica of each shard. | It reads every replica, as far as their leader starts show the same log. | `repair_reads_replica_without_records.js` |
 | A repeated `mint` paid twice. | Without a readable import, the lost order counted as rolled back. | If the sequences show a lost sending that no log has, each lost `invoke`, `mint` and return is `UNKNOWN`, and keeps its key. | `repair_frees_key_after_checkpoints.js` |
+| The first case, with an archive. | The repair read no archive. | It replays one if a transfer is missing, and keeps only the records from the first unmatched entry on. | `repair_ignores_archive.js` |
 
-**Cost.** Up to two more replays of each replica's log, if the first does not start at index 1.
+**Regression.** The first fix skipped the history's checkpoint if any replica had an earlier record. A tester of that fix showed that a long-stopped
+follower has such records, but not the later ones. Nothing is skipped now (`stopped_follower_hides_history_checkpoint.js`).
 
-**Still open.** A running console moves its checkpoint on. Once every state from before a lost import is gone, no file in `data/` or `history/`
-has the object that was sent: a seal names only ids. The repair then prints the route, and that anything on it may be lost.
-`open/backup/repair_loses_trimmed_transfer.js` is expected to fail. An archive has older checkpoints, but the repair does not read it, because
-it would hold every transfer of the city's life in memory; filtering them was not tried. Keeping more checkpoints would only move the limit.
+**Cost.** Two more replays of each replica's log after a gap, and of a whole archive if that is needed.
+
+**Still open,** without an archive. A running console moves its checkpoint on. Once every state from before a lost import is gone, no file has
+the object that was sent. A seal names only ids, so two cities in which the sent ring had different fields since before their oldest segments have equal
+files. Keeping more checkpoints would only move that limit. The repair prints the route, and that anything on it may be lost.
+`open/backup/repair_loses_trimmed_transfer.js` is expected to fail.

@@ -5,6 +5,7 @@
 
 #include <ranges>
 
+#include "authority/repair/transfer_repair.h"
 #include "authority/state/cut_verification.h"
 #include "log_store/dump.h"
 #include "log_store/replica_storage.h"
@@ -72,20 +73,18 @@ LogIndex find_common_index(const ShardMetadata& selected, const LeaderStarts& st
 }
 
 // A replica retains entries from before its checkpoints for the history, whose own checkpoint is
-// the only state on which they can be replayed. Returns no value unless that is a state of the log
-// with `lineage`, and precedes first_index.
+// the only state on which they can be replayed. Returns no value unless that is a state of
+// `selected`.
 std::optional<Authority> read_history_state(storage::FileSystem& file_system,
                                             const storage::Path& file, std::uint64_t log_id,
-                                            const proto::LogLineage& lineage,
-                                            LogIndex first_index) try {
+                                            const ShardMetadata& selected) try {
   if (!std::filesystem::exists(file)) return std::nullopt;
   const history::SavedCheckpoint checkpoint = history::read_checkpoint(file_system, file);
-  if (checkpoint.log_id != log_id || get_successor(checkpoint.index) >= first_index)
-    return std::nullopt;
+  if (checkpoint.log_id != log_id || checkpoint.index >= selected.index) return std::nullopt;
   Authority state(parse_shard_state(checkpoint.state, checkpoint.index));
   const proto::LogLineage& known = state.get_metadata().lineage;
   if (history::is_cursor_replaced({log_id, checkpoint.index, known.last_record().wall_time_us()},
-                                  known, lineage))
+                                  known, selected.lineage))
     return std::nullopt;
   return state;
 } catch (const std::runtime_error& error) {
@@ -93,36 +92,93 @@ std::optional<Authority> read_history_state(storage::FileSystem& file_system,
   return std::nullopt;
 }
 
-// The selected replica may have started from a snapshot, or have trimmed more than the others.
-TransferLog read_transfer_log(storage::FileSystem& file_system, std::span<const LogPrefix> prefixes,
-                              const storage::Path& history_file,
-                              const InterruptionCheck& check_interruption) {
-  TransferLog log;
-  LogIndex first_index{UINT64_MAX};
-  const auto add_records = [&](const LogPrefix& prefix, Authority initial_state) {
-    if (check_interruption) check_interruption();
-    const auto lock = storage::DataDirectory(file_system, {prefix.directory}).acquire_lock();
-    const auto add_record = [&](const ShardMetadata& metadata, const auto&... arguments) {
-      if (metadata.index > prefix.last_index) return;
-      first_index = std::min(first_index, metadata.index);
-      log.add_record(metadata, arguments...);
-    };
-    return replay_stored_log(file_system, {prefix.directory}, add_record, std::move(initial_state))
-        .authority.get_metadata()
-        .lineage;
-  };
-  const proto::LogLineage lineage = add_records(prefixes.front(), {});
-  for (const LogPrefix& prefix : prefixes.subspan(1)) {
-    if (first_index > LogIndex{1}) add_records(prefix, {});
-  }
-  const std::uint64_t log_id =
-      storage::DataDirectory(file_system, {prefixes.front().directory}).read_identity().cluster_id;
-  for (const LogPrefix& prefix : prefixes) {
-    if (auto state = read_history_state(file_system, history_file, log_id, lineage, first_index))
-      add_records(prefix, *std::move(state));
-  }
-  return log;
+// Returns whether `metadata` has sent or imported an entry that the other shard's final state
+// lacks.
+bool has_unmatched_entry(const ShardMetadata& metadata, std::span<const AuthoritySnapshot> states) {
+  return metadata.definition && std::ranges::any_of(states, [&](const AuthoritySnapshot& state) {
+           const auto& own =
+               metadata.transfers.get_sequences(ShardId{state.metadata.definition->shard()});
+           const auto& other =
+               state.metadata.transfers.get_sequences(ShardId{metadata.definition->shard()});
+           return own.last_forwarded() > other.last_imported() ||
+                  own.last_imported() > other.last_forwarded() ||
+                  own.last_sealed_group() > other.last_imported_group() ||
+                  own.last_imported_group() > other.last_sealed_group() ||
+                  std::ranges::any_of(own.later_imported_groups(), [&](std::uint64_t sequence) {
+                    return sequence > other.last_sealed_group();
+                  });
+         });
 }
+
+// The selected replica may have started from a snapshot, or have trimmed more than the others.
+class TransferReader {
+ public:
+  TransferReader(storage::FileSystem& file_system, const StoppedShards& shards,
+                 const storage::Path& root, const InterruptionCheck& check_interruption)
+      : file_system_(file_system),
+        shards_(shards),
+        root_(root),
+        check_interruption_(check_interruption) {}
+
+  std::vector<TransferLog> read_logs() && {
+    for (std::uint32_t shard = 0; shard < logs_.size(); ++shard) read_replicas(shard);
+    for (std::uint32_t shard = 0; shard < logs_.size(); ++shard) {
+      for (const LogPrefix& prefix : shards_.logs[shard]) read_archive(shard, prefix);
+    }
+    return std::move(logs_);
+  }
+
+ private:
+  void read_replicas(std::uint32_t shard) {
+    const std::vector<LogPrefix>& prefixes = shards_.logs[shard];
+    const storage::Path file =
+        history::get_checkpoint_file(history::get_history_directory(root_), ShardId{shard});
+    const std::uint64_t log_id = storage::DataDirectory(file_system_, {prefixes.front().directory})
+                                     .read_identity()
+                                     .cluster_id;
+    for (const LogPrefix& prefix : prefixes) {
+      if (check_interruption_) check_interruption_();
+      add_records(shard, prefix, {}, {});
+      if (auto state =
+              read_history_state(file_system_, file, log_id, shards_.states[shard].metadata))
+        add_records(shard, prefix, {}, *std::move(state));
+    }
+  }
+
+  // An archive may have the city's whole life, so it is read only if a transfer is missing.
+  void read_archive(std::uint32_t shard, const LogPrefix& prefix) {
+    const storage::Path directory = root_ / "archive" / prefix.directory.filename();
+    if (!std::filesystem::is_directory(directory)) return;
+    GoodsLedger ledger;
+    std::vector<std::string> missing_routes;
+    if (TransferRepair(shards_.states, logs_).add_unmatched_entries(ledger, missing_routes)) return;
+    if (check_interruption_) check_interruption_();
+    try {
+      add_records(shard, prefix, directory, {});
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("the repair does not use the rest of {}: {}", directory.string(), error.what());
+    }
+  }
+
+  void add_records(std::uint32_t shard, const LogPrefix& prefix,
+                   const storage::Path& archive_directory, Authority initial_state) {
+    const auto lock = storage::DataDirectory(file_system_, {prefix.directory}).acquire_lock();
+    const auto add_record = [&](const ShardMetadata& metadata, const auto&... arguments) {
+      if (metadata.index <= prefix.last_index &&
+          (archive_directory.empty() || has_unmatched_entry(metadata, shards_.states))) {
+        logs_[shard].add_record(metadata, arguments...);
+      }
+    };
+    std::ignore = replay_stored_log(file_system_, {prefix.directory, archive_directory}, add_record,
+                                    std::move(initial_state));
+  }
+
+  storage::FileSystem& file_system_;
+  const StoppedShards& shards_;
+  const storage::Path& root_;
+  const InterruptionCheck& check_interruption_;
+  std::vector<TransferLog> logs_ = std::vector<TransferLog>(shards_.states.size());
+};
 
 }  // namespace
 
@@ -175,17 +231,9 @@ StoppedShards read_stopped_shards(storage::FileSystem& file_system, const storag
 }
 
 std::vector<TransferLog> read_transfer_logs(storage::FileSystem& file_system,
-                                            std::span<const std::vector<LogPrefix>> logs,
-                                            const storage::Path& history_directory,
+                                            const StoppedShards& shards, const storage::Path& root,
                                             const InterruptionCheck& check_interruption) {
-  std::vector<TransferLog> transfers;
-  for (const std::vector<LogPrefix>& prefixes : logs) {
-    const auto shard = static_cast<ShardId>(transfers.size());
-    transfers.push_back(read_transfer_log(file_system, prefixes,
-                                          history::get_checkpoint_file(history_directory, shard),
-                                          check_interruption));
-  }
-  return transfers;
+  return TransferReader(file_system, shards, root, check_interruption).read_logs();
 }
 
 }  // namespace nimbara::backup

@@ -26,9 +26,10 @@ struct StoppedShards {
                                                 const storage::Path& data_root,
                                                 const InterruptionCheck& check_interruption);
 
-// `logs` is StoppedShards::logs. `history_directory` need not exist.
+// Also uses the history's checkpoints and the archives in the cluster directory `root`, if it has
+// any.
 [[nodiscard]] std::vector<TransferLog> read_transfer_logs(
-    storage::FileSystem& file_system, std::span<const std::vector<LogPrefix>> logs,
-    const storage::Path& history_directory, const InterruptionCheck& check_interruption);
+    storage::FileSystem& file_system, const StoppedShards& shards, const storage::Path& root,
+    const InterruptionCheck& check_interruption);
 
 }  // namespace nimbara::backup

@@ -448,9 +448,7 @@ RestoreResult restore_from_replicas(const RestoreOptions& options) {
   std::ranges::transform(shards, end_times_us.begin(), get_last_served_time_us,
                          &AuthoritySnapshot::metadata);
   RepairedCut cut = repair_cut(shards, [&] {
-    return read_transfer_logs(file_system, stopped.logs,
-                              history::get_history_directory(options.source),
-                              options.check_interruption);
+    return read_transfer_logs(file_system, stopped, options.source, options.check_interruption);
   });
   repair_game_state(*shards.front().metadata.definition, cut);
   shards.clear();  // Frees a copy of the city.
