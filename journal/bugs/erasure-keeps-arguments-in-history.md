@@ -7,3 +7,5 @@
   the truncated text too.
 - **Tests.** `fixed/erasure/erasure_keeps_invoke_in_history.js`; `MigratedErasureTest.FindsTheCharacterInTheArgumentsOfAScriptAction`.
 - **Cost.** Another player's action with the user in its arguments loses them, as one with the user as its target does.
+- **Incomplete at first.** A tester of that fix rebuilt the history, which sent such entries to a webhook before the scan had run. One function now
+  checks each new entry too (`fixed/erasure/rebuild_sends_erased_arguments_to_webhook.js`).

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <nlohmann/json.hpp>
 
 #include "game/actions/presence_queue.h"
@@ -19,22 +20,48 @@ void append_sequences(Statement& rows, Sequences& sequences) {
   while (rows.step()) sequences.push_back(rows.get_integer(0));
 }
 
-// An action's target, the objects in its arguments and a return's recipient are no participants, so
-// no index has their entries. One scan serves all `characters`.
+// Returns whether `text` has `prefix` and then the id of one of `characters`.
+bool has_id_after(std::string_view text, std::string_view prefix,
+                  const std::set<ObjectId>& characters) {
+  for (std::size_t index = text.find(prefix); index != std::string_view::npos;
+       index = text.find(prefix, index + 1)) {
+    std::uint64_t id = 0;
+    const auto [end, error] =
+        std::from_chars(text.data() + index + prefix.size(), text.data() + text.size(), id);
+    if (error == std::errc() && end != text.data() + text.size() &&
+        characters.contains(ObjectId{id}))
+      return true;
+  }
+  return false;
+}
+
+// An action's target, the objects in its arguments and a return's recipient are no participants.
+bool names_character(const std::string& arguments, const std::set<ObjectId>& characters) {
+  if (!has_id_after(arguments, "\"", characters)) return false;  // Spares most entries the parser.
+  const auto action = nlohmann::json::parse(arguments, nullptr, /*allow_exceptions=*/false);
+  const auto get_text = [&](const char* path) -> std::string {
+    const nlohmann::json::json_pointer pointer(path);
+    return action.contains(pointer) && action[pointer].is_string()
+               ? action[pointer].get<std::string>()
+               : "";
+  };
+  const auto is_character = [&](const std::string& id) {
+    return has_id_after('"' + id + '"', "\"", characters);
+  };
+  constexpr std::string_view reference = R"({"object":")";
+  return is_character(get_text("/target")) || is_character(get_text("/staff/restore/recipient")) ||
+         has_id_after(arguments, reference, characters) ||
+         has_id_after(get_text("/truncated"), reference, characters);
+}
+
+// No index has those entries, so one scan serves all `characters`.
 void append_actions_on(const std::set<ObjectId>& characters, Database& database,
                        Sequences& sequences) {
-  std::vector<std::string> ids;
-  ids.reserve(characters.size());
-  for (const ObjectId id : characters) ids.push_back(std::to_string(to_number(id)));
-  Statement rows = database.prepare(R"(
-    WITH ids AS (SELECT value AS id FROM json_each(?)) SELECT sequence FROM entries WHERE
-      CASE WHEN (instr(arguments, 'target') OR instr(arguments, 'object')) AND json_valid(arguments)
-      THEN arguments ->> '$.target' IN ids OR arguments ->> '$.staff.restore.recipient' IN ids OR
-        EXISTS (SELECT 1 FROM json_tree(arguments, '$.script') WHERE key = 'object' AND atom IN ids) OR
-        (arguments ->> 'truncated' NOTNULL AND EXISTS (
-          SELECT 1 FROM ids WHERE instr(arguments ->> 'truncated', '{"object":"' || id || '"}')))
-      END)");
-  append_sequences(rows.bind(nlohmann::json(ids).dump()), sequences);
+  Statement rows =
+      database.prepare("SELECT sequence, arguments FROM entries WHERE arguments NOTNULL");
+  while (rows.step()) {
+    if (names_character(rows.get_bytes(1), characters)) sequences.push_back(rows.get_integer(0));
+  }
 }
 
 // The second part selects what the character has caused through messages; see EventBudget.
@@ -185,8 +212,11 @@ void HistoryEraser::redact_new_entry(const Entry& entry, std::uint64_t sequence)
   const auto is_erased = [&](ObjectId id) { return progress_.erased_characters.contains(id); };
   const std::array parties{entry.actor.id, entry.item.id, entry.source_root.id,
                            entry.destination_root.id, entry.causing_player};
-  if (std::ranges::any_of(parties, is_erased) || std::ranges::any_of(entry.related_ids, is_erased))
+  if (std::ranges::any_of(parties, is_erased) ||
+      std::ranges::any_of(entry.related_ids, is_erased) ||
+      names_character(entry.arguments, progress_.erased_characters)) {
     redact_entry_.run(sequence);
+  }
 }
 
 bool HistoryEraser::purge_file(const std::set<ObjectId>& characters) {
