@@ -12,6 +12,8 @@
   merges and journeys, and expects the initial totals plus exactly the printed surplus. It passed seeds 1 to 599.
 - **Cost.** What lost records have burnt from a holder that left reappears in a recovery account. The repair keeps a
   table entry for each object.
+- **Regression.** A tester of that fix got a recovered stack with the id of a character that lost records had registered. Only a forced recovery had
+  skipped those ids, and the restore did so after the repair. It now does so before (`fixed/backup/recovered_stack_reuses_character_id.js`).
 
 ## Why the surplus stays
 

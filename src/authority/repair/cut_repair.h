@@ -21,6 +21,7 @@ struct RepairedCut {
 // root can be located. Money and units have no identity, so a gap may have raised their totals.
 // `shards` is indexed by shard, and so is the result of `read_logs`, which is called only if there
 // is a gap.
+// New ids follow each shard's last_counter, which must exceed those of its lost records.
 [[nodiscard]] RepairedCut repair_cut(
     std::span<const AuthoritySnapshot> shards,
     const std::function<std::vector<TransferLog>()>& read_logs = {});

@@ -64,11 +64,16 @@ std::uint32_t skip_numbers(std::uint32_t last_number, std::uint32_t max_number) 
 // The original city has allocated ids after the cut, which no backup knows, and staff and
 // integrations may still have them. The distance is random, so that two restores of one backup
 // allocate different ids too.
+void skip_original_ids(ShardMetadata& metadata) {
+  metadata.last_counter = skip_numbers(metadata.last_counter, max_object_counter);
+  metadata.last_session =
+      SessionId{skip_numbers(to_number(metadata.last_session), max_session_number)};
+}
+
 void skip_original_ids(history::CityState::Shard& shard) {
-  proto::ShardState state = shard.authority.take_snapshot().to_packed_proto();
-  state.set_last_counter(skip_numbers(state.last_counter(), max_object_counter));
-  state.set_last_session(skip_numbers(state.last_session(), max_session_number));
-  shard.authority = Authority(state);
+  AuthoritySnapshot snapshot = shard.authority.take_snapshot();
+  skip_original_ids(snapshot.metadata);
+  shard.authority = Authority(snapshot.to_packed_proto());
 }
 
 // Another restore of the same city may add shards with the same numbers, so they skip ids too.
@@ -404,7 +409,6 @@ RestoreResult write_repaired_data(storage::FileSystem& file_system, RepairedCut 
     history::StreamElement element{LogIndex{repaired.index()}, {}, true};
     append_encoded_state(std::move(repaired), element.bytes);
     indexer.consume_state(shard, element);
-    skip_original_ids(state.get_shard(shard));
     shard = get_successor(shard);
   }
   reconcile_users({}, state);
@@ -447,6 +451,8 @@ RestoreResult restore_from_replicas(const RestoreOptions& options) {
   std::vector<std::int64_t> end_times_us(shards.size());
   std::ranges::transform(shards, end_times_us.begin(), get_last_served_time_us,
                          &AuthoritySnapshot::metadata);
+  // The repair allocates ids, and lost records may have issued the next ones.
+  for (AuthoritySnapshot& shard : shards) skip_original_ids(shard.metadata);
   RepairedCut cut = repair_cut(shards, [&] {
     return read_transfer_logs(file_system, stopped, options.source, options.check_interruption);
   });
