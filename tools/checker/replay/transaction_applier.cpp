@@ -90,6 +90,8 @@ void TransactionApplier::apply_operation(const proto::Operation& operation) {
                                                                       : editor_.edit_object(id);
       auto& input = *character.data.mutable_input();
       use_ticket(operation.change_login(), input, state_);
+      if (operation.change_login().is_replacement())
+        input.set_replaced_login_epoch(input.login_epoch());
       input.set_login_epoch(input.login_epoch() + 1);
       return input.set_login_nonce(operation.change_login().nonce());
     }
