@@ -84,6 +84,7 @@ void change_login(FencedStore& store, const proto::Operation::ChangeLogin& chang
       Rules{store.get_writer().rules_version}.allows_input_of_lent_characters && change.nonce() != 0
           ? store.touch_possibly_lent_object(id)
           : store.touch_object(id));
+  if (change.is_replacement()) input.set_replaced_login_epoch(input.login_epoch());
   input.set_login_epoch(input.login_epoch() + 1);
   input.set_login_nonce(change.nonce());
   input.set_ticket(std::max(input.ticket(), change.ticket()));

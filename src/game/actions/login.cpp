@@ -25,15 +25,6 @@ void try_set_state(Transaction& transaction, const proto::ControllerState& state
   }
 }
 
-// The former session may resume only after the new one has ended.
-void record_replacement(Transaction& transaction) {
-  const Object character = transaction.get_actor();
-  if (character.data->input().login_nonce() == 0 || character.is_lent()) return;
-  proto::ControllerState state = get_controller_state(*character.data);
-  state.mutable_user()->set_replaced_login_epoch(character.data->input().login_epoch());
-  try_set_state(transaction, state);
-}
-
 // An arrival in the queue is a world time.
 void consume_queue_position(Transaction& transaction, const Object& character) {
   proto::ControllerState state = get_controller_state(*character.data);
@@ -55,7 +46,6 @@ void end_login(Transaction& transaction, std::uint64_t ticket) {
 }  // namespace
 
 void log_in(Transaction& transaction, std::uint64_t nonce, bool is_service, std::uint64_t ticket) {
-  record_replacement(transaction);
   const Object character = transaction.get_actor();
   transaction.change_login(nonce, ticket);
   if (character.is_lent()) return;  // It is online already.

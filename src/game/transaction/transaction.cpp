@@ -259,6 +259,8 @@ void Transaction::change_login(std::uint64_t nonce, std::uint64_t ticket) {
   operation.mutable_change_login()->set_character(record_.actor());
   operation.mutable_change_login()->set_nonce(nonce);
   operation.mutable_change_login()->set_ticket(ticket);
+  operation.mutable_change_login()->set_is_replacement(
+      nonce != 0 && get_actor().data->input().login_nonce() != 0);
   apply_operation(std::move(operation));
 }
 

@@ -62,7 +62,8 @@ std::optional<Denial> find_denial(const Object& character, const TokenClaims& cl
     return denial;
   if (access.kicked_login_epoch() == login_epoch)
     return Denial{CloseMessage::REASON_KICKED, access.kick_reason()};
-  if (state.user().replaced_login_epoch() >= login_epoch)
+  if (std::max(state.user().replaced_login_epoch(),
+               character.data->input().replaced_login_epoch()) >= login_epoch)
     return Denial{CloseMessage::REASON_REPLACED, "a later login of the user has ended the session"};
   return denial;
 }
