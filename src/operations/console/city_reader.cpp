@@ -366,8 +366,13 @@ std::vector<Object> CityReader::select_objects(
                     objects.end());
       id = get_successor(id);
     }
-    for (const proto::SealedGroup* group : state.list_groups_in_transit()) {
+    std::vector<const proto::SealedGroup*> groups = state.list_groups_in_transit();
+    for (const proto::SealedGroup* group : state.list_released_groups()) {
+      if (!omitted_shards.contains(ShardId{group->destination_shard()})) groups.push_back(group);
+    }
+    for (const proto::SealedGroup* group : groups) {
       for (const proto::Object& object : group->objects()) {
+        if (state.has_later_import(object)) continue;
         // A stopped shard may still have an older copy, which the group replaces.
         if (state.locate_object(ObjectId{object.id()}))
           std::erase_if(objects,

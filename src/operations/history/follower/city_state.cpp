@@ -96,6 +96,34 @@ std::vector<const proto::SealedGroup*> CityState::list_groups_in_transit() const
   return groups;
 }
 
+void CityState::track_transfers(ShardId shard, const proto::Record& record) {
+  for (const proto::Fence& root : record.release_entries().groups()) {
+    if (auto group = find_unimported_group(shard, record.release_entries(), root))
+      released_groups_.push_back(*std::move(group));
+  }
+  if (!record.has_import_entries() || has_dependencies_applied(shard, record)) return;
+  for (const proto::SealedGroup& group : record.import_entries().groups()) {
+    for (const proto::Object& object : group.objects()) {
+      if (object.holder() != 0) continue;
+      Epoch& epoch = early_import_epochs_[ObjectId{object.id()}];
+      epoch = std::max(epoch, Epoch{object.epoch()});
+    }
+  }
+}
+
+std::vector<const proto::SealedGroup*> CityState::list_released_groups() const {
+  std::vector<const proto::SealedGroup*> groups;
+  for (const auto& [source, key, group] : released_groups_) {
+    if (!is_group_imported(source, key, group->sequence())) groups.push_back(group.get());
+  }
+  return groups;
+}
+
+bool CityState::has_later_import(const proto::Object& sealed_root) const {
+  const auto entry = early_import_epochs_.find(ObjectId{sealed_root.id()});
+  return entry != early_import_epochs_.end() && entry->second > Epoch{sealed_root.epoch()};
+}
+
 void CityState::visit_messages(const std::function<void(const proto::Message&)>& visit) const {
   ShardId source{};
   for (const Shard& shard : shards_) {
@@ -202,13 +230,7 @@ bool CityState::has_dependencies_applied(ShardId shard, const proto::Record& rec
     }
   }
   const auto is_imported = [&](const proto::Fence& group) {
-    if (to_number(shard) >= shards_.size()) return false;
-    const auto& outbox = shards_[to_number(shard)].authority.get_metadata().transfers.sealed_groups;
-    const auto entry = outbox.find(
-        {ShardId{release.destination_shard()}, ObjectId{group.object()}, Epoch{group.epoch()}});
-    // A repeated release changes nothing.
-    return entry == outbox.end() ||
-           is_group_imported(shard, entry->first, entry->second->sequence());
+    return to_number(shard) < shards_.size() && !find_unimported_group(shard, release, group);
   };
   return std::ranges::all_of(release.groups(), is_imported) &&
          get_sequences(release.destination_shard(), shard).last_imported() >=
@@ -227,6 +249,17 @@ std::vector<ShardId> CityState::list_shards_ahead_of(ShardId source) const {
       shards.push_back(shard);
   }
   return shards;
+}
+
+std::optional<CityState::ReleasedGroup> CityState::find_unimported_group(
+    ShardId source, const proto::Release& release, const proto::Fence& root) const {
+  const auto& outbox = shards_[to_number(source)].authority.get_metadata().transfers.sealed_groups;
+  const auto entry = outbox.find(
+      {ShardId{release.destination_shard()}, ObjectId{root.object()}, Epoch{root.epoch()}});
+  // A repeated release changes nothing.
+  if (entry == outbox.end() || is_group_imported(source, entry->first, entry->second->sequence()))
+    return std::nullopt;
+  return ReleasedGroup{source, entry->first, entry->second};
 }
 
 bool CityState::is_group_imported(ShardId source, const SealedGroupKey& key,

@@ -34,6 +34,14 @@ class CityState {
   [[nodiscard]] std::optional<ShardId> locate_object(ObjectId id) const;
   // Returns the groups that are sealed and not yet imported, so that no store has their objects.
   [[nodiscard]] std::vector<const proto::SealedGroup*> list_groups_in_transit() const;
+  // For a state that is no consistent cut: call it before `shard` applies `record`. The next two
+  // methods have its results.
+  void track_transfers(ShardId shard, const proto::Record& record);
+  // Returns the groups that their source has released, and whose import this state lacks.
+  [[nodiscard]] std::vector<const proto::SealedGroup*> list_released_groups() const;
+  // Returns whether `sealed_root` has left its group's destination, by a seal that this state
+  // lacks.
+  [[nodiscard]] bool has_later_import(const proto::Object& sealed_root) const;
   // Visits each message that awaits its target once, also between two shards.
   void visit_messages(const std::function<void(const proto::Message&)>& visit) const;
   // Returns the staff commands that are accepted and have no outcome yet.
@@ -51,6 +59,16 @@ class CityState {
   [[nodiscard]] std::vector<ShardId> list_shards_ahead_of(ShardId source) const;
 
  private:
+  struct ReleasedGroup {
+    ShardId source{};
+    SealedGroupKey key;
+    std::shared_ptr<const proto::SealedGroup> group;
+  };
+
+  // `root` is the first object of the group.
+  [[nodiscard]] std::optional<ReleasedGroup> find_unimported_group(ShardId source,
+                                                                   const proto::Release& release,
+                                                                   const proto::Fence& root) const;
   // `sequence` is that of the SealedGroup.
   [[nodiscard]] bool is_group_imported(ShardId source, const SealedGroupKey& key,
                                        std::uint64_t sequence) const;
@@ -58,6 +76,8 @@ class CityState {
   [[nodiscard]] proto::ShardSequences get_sequences(std::uint32_t shard, ShardId other) const;
 
   std::deque<Shard> shards_;
+  std::vector<ReleasedGroup> released_groups_;
+  HashMap<ObjectId, Epoch> early_import_epochs_;  // Of the imports that have preceded their seal.
 };
 
 }  // namespace nimbara::history

@@ -40,6 +40,7 @@ void PresentState::consume_state(ShardId shard, const StreamElement& element) {
 
 void PresentState::consume_entry(ShardId shard, const StreamElement& element,
                                  const proto::Record& record) {
+  state_.track_transfers(shard, record);
   if (indexer_) return indexer_->consume_entry(shard, element, record);
   Authority& authority = state_.get_shard(shard).authority;
   if (authority.apply(element.index, record).verdict != proto::VERDICT_ACCEPTED) return;

@@ -3,7 +3,7 @@
 // The history stops at an import whose source record it can't read while that shard is down. This
 // copy continues from there, so that the staff tools work in the other districts. It is no
 // consistent cut: an object that has crossed the border of a stopped district may be in two shards,
-// or in none.
+// or only in a released group.
 #pragma once
 
 #include "operations/history/database/entry.h"

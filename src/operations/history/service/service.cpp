@@ -84,9 +84,12 @@ std::optional<ObjectState> find_object_state(const CityState& city, ObjectId id)
     }
     return state;
   }
-  for (const proto::SealedGroup* group : city.list_groups_in_transit()) {
-    if (auto state =
-            find_listed_object(group->objects(), ShardId{group->destination_shard()}, id)) {
+  std::vector<const proto::SealedGroup*> groups = city.list_groups_in_transit();
+  std::ranges::copy(city.list_released_groups(), std::back_inserter(groups));
+  for (const proto::SealedGroup* group : groups) {
+    auto state = find_listed_object(group->objects(), ShardId{group->destination_shard()}, id);
+    if (state &&
+        !city.has_later_import(state->holders.empty() ? state->object : state->holders.back())) {
       return state;
     }
   }
