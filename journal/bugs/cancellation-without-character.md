@@ -8,7 +8,6 @@
   that has sent a hello and has no usable connection finishes its next dial, and sends the cancellation there.
 - **Rejected.** Freeing the slot at the redirect, which would send every redirected login back to the queue.
 - **Cost.** Such a `logout` ends the session after that dial, or after 5 s, instead of at once.
-- **Limit.** A cancellation is not confirmed. If it crosses the redirect on the wire, the slot is still free only after 10 s.
 - **Tests.** `cancel_after_gateway_failure_keeps_slot.js` and `cancel_during_redirect_keeps_slot.js`
 - **A fault of the first version,** found by reading it: the lookup trusted the character of the hello, so a client could save a
   refusal in another user's character. It now takes only one that shard 0 lists for the account. Test:

@@ -57,10 +57,13 @@ void GatewayPair::send_message(proto::ToGateway message) {
 
 void GatewayPair::cancel_login() {
   is_cancelling_ = true;
-  if (has_sent_hello_ && (!active_ || !active_->is_connected() || is_redirected_)) return;
+  if (!has_sent_hello_) return end_cancelled_login();
   proto::ToGateway message;
   message.mutable_logout()->set_is_immediate(true);
   send_message(std::move(message));
+}
+
+void GatewayPair::end_cancelled_login() {
   listener_.end_session(SessionEndReason::logged_out, "the login was cancelled");
 }
 
@@ -197,6 +200,7 @@ void GatewayPair::handle_active_message(GatewayConnection& active, std::string_v
   policy_.record_gap(now - previous_time, now);
   if (active.get_log_silence() < previous_silence) policy_.record_gap(previous_silence, now);
   if (status == ReadStatus::consumed) return;
+  if (is_cancelling_ && !message.has_advice() && !message.has_close()) return;
   if (status == ReadStatus::malformed) {
     listener_.end_session(SessionEndReason::protocol_error, "the gateway sent a malformed message");
   } else if (message.has_close()) {
@@ -313,7 +317,8 @@ void GatewayPair::handle_close(const Close& close) {
       close.reason() == Close::REASON_TOKEN_REJECTED && !close.is_final() &&
       (proof_ ? tokens_.renew_session_token(environment_.get_time()) : tokens_.renew_token());
   if (close.reason() != Close::REASON_UNAVAILABLE && !is_renewing) {
-    listener_.end_session(to_end_reason(close.reason()), close.detail());
+    is_cancelling_ ? end_cancelled_login()
+                   : listener_.end_session(to_end_reason(close.reason()), close.detail());
   } else if (active_) {
     environment_.close(active_->get_id());
     drop_active(close.detail());

@@ -37,7 +37,8 @@ class GatewayPair {
 
   // Sends on the active connection, if there is one.
   void send_message(proto::ToGateway message);
-  // Ends the session once a gateway has been sent the cancellation, or if none has had a hello.
+  // Ends the session if no gateway has had a hello. Otherwise each connection repeats the
+  // cancellation until a gateway confirms it.
   void cancel_login();
   // Final: nothing is dialled afterwards.
   void close_connections();
@@ -74,6 +75,7 @@ class GatewayPair {
   void handle_advice(const proto::FromGateway::Advice& advice);
   void handle_queue_status(const proto::QueueStatus& status);
   void handle_awaited_character(ObjectId character);
+  void end_cancelled_login();
   void handle_close(const proto::FromGateway::Close& close);
   void record_switch(SwitchCause cause);
   void swap_connections(SwitchCause cause);

@@ -166,12 +166,11 @@ export class GatewayPair implements SocketListener {
     this.#active?.sendRequest(request);
   }
 
-  /** Ends the session once a gateway has been sent the cancellation, or if none has had a hello. */
+  /** Ends the session if no gateway has had a hello. Otherwise each connection repeats the cancellation until a gateway confirms it. */
   cancelLogin(): void {
     this.#isCancelling = true;
-    if (this.#hasSentHello && (!this.#active?.isConnected || this.#isRedirected)) return;
-    this.sendRequest({ case: "logout", value: { isImmediate: true } });
-    this.#listener.endSession("logged_out", "the login was cancelled");
+    if (this.#hasSentHello) this.sendRequest({ case: "logout", value: { isImmediate: true } });
+    else this.#endCancelledLogin();
   }
 
   /** Final: nothing is dialled afterwards. */
@@ -238,6 +237,10 @@ export class GatewayPair implements SocketListener {
     this.#timer = startUnnestedTimer(handleTimeout, Math.max(0, Math.ceil(deadline - now)));
   }
 
+  #endCancelledLogin(): void {
+    this.#listener.endSession("logged_out", "the login was cancelled");
+  }
+
   #makeHello(redundancyKey?: bigint): Request {
     const value = {
       protocolVersion: PROTOCOL_VERSION,
@@ -268,7 +271,7 @@ export class GatewayPair implements SocketListener {
     this.#policy.recordGap(active.receiveTime - previousTime, active.receiveTime);
     if (active.logSilence < previousSilence)
       this.#policy.recordGap(previousSilence, active.receiveTime);
-    if (!message) return;
+    if (!message || (this.#isCancelling && message.case !== "advice" && message.case !== "close")) return;
     if (message.case === "frame") {
       const { welcome } = message.value;
       this.#resumePoint.recordFrame(message.value);
@@ -308,8 +311,9 @@ export class GatewayPair implements SocketListener {
       const reason = decodeEndReason(message.value.reason);
       const isRenewing = reason === "token_rejected" && !message.value.isFinal &&
         (this.#proof ? this.#tokens.renewSessionToken() : this.#tokens.renewToken());
-      if (reason && !isRenewing) this.#listener.endSession(reason, message.value.detail);
-      else this.#dropConnection(active, message.value.detail);
+      if (!reason || isRenewing) this.#dropConnection(active, message.value.detail);
+      else if (this.#isCancelling) this.#endCancelledLogin();
+      else this.#listener.endSession(reason, message.value.detail);
       return;
     }
     // The standby links to the character's shard before it is needed.

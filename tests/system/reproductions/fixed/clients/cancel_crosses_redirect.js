@@ -23,18 +23,25 @@ const gateway = await waitUntil("a gateway redirects the login", async () => {
 });
 await sleep(3000);
 
-// The client gets no message until its gateway has closed the connection.
+// The client gets no message until it has cancelled its login.
 let isClosed = false;
+let isDelaying = true;
+const delayedEvents = [];
 class DelayingWebSocket extends WebSocket {
   emit(name, ...values) {
     isClosed ||= name === "close";
-    return name === "open" && super.emit(name, ...values);
+    if (name === "open" || !isDelaying) return super.emit(name, ...values);
+    delayedEvents.push(() => super.emit(name, ...values));
+    return true;
   }
 }
 const client = cluster.startClient("ada", { gateways: [gateway], WebSocket: IS_CONTROL ? WebSocket : DelayingWebSocket });
 await (IS_CONTROL ? client.ready : waitUntil("the gateway has redirected the login", () => isClosed));
 assert.equal(client.isLoggedIn, IS_CONTROL);
-await client.logout();
 const startTime = performance.now();
+const logout = client.logout();
+isDelaying = false;
+for (const emitEvent of delayedEvents) emitEvent();
+await logout;
 await logInAndOut("bob", cluster.gateways);
-expectAtMost("the duration of the next login in ms", Math.round(performance.now() - startTime), 6000);
+expectAtMost("the duration of the cancellation and the next login in ms", Math.round(performance.now() - startTime), 6000);
