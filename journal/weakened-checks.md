@@ -93,7 +93,7 @@ testers' scripts with their copies. It ran no test.
 |---|---|---|
 | `two_slow_nodes_exchange_takeovers.js` | After three runs on saturated CPUs had waited 6.1 to 7.3 s, its limit rose from the tester's 5 s to 15 s. It also limits the takeovers to 10, and no longer needs an idle machine. | Restored: the limit is 5 s again, after [a fix of the waits](bugs/inputs-wait-behind-grants.md). |
 | `harness/npc_steps.js` | After an NPC had gained 6 steps in one run, 600 containers keep both NPCs in one partition. The product is unchanged. | Restored: the containers are gone, after [a fix of the lost steps](bugs/takeover-adds-npc-step.md). |
-| `retired_node_causes_false_failure.js` | Deleted after it had failed once in about 20 runs. `RetiredNodeTakesNoReplacementFromAFailedOne` replaces it. | **Weaker.** That test supplies the takeover records itself. It hides a false "has failed" after a real power loss, which [was not traced](bugs/replaced-nodes-stay-failed.md). `replaced_nodes_stay_failed.js` has the power loss without a retired node. |
+| `retired_node_causes_false_failure.js` | Deleted after it had failed once in about 20 runs. `RetiredNodeTakesNoReplacementFromAFailedOne` replaces it. | Restored unchanged. The deletion had hidden a false "has failed" after a real power loss, which is [traced and fixed](bugs/replaced-nodes-stay-failed.md#a-second-leader-change). |
 | `k80_takeover_on_slow_links_exceeds_5_s.js` | The expected failure `takeover_waits_behind_earlier_grants.js` replaces it, with 6 MB instead of 2 MB, and a control at 20 MB/s instead of 2 MB/s. | Restored. The bug [is fixed](bugs/inputs-wait-behind-grants.md), and the variant `--small` has the reported 2 MB. |
 | `PrivateStateAudit` | It replaces the longer drain with a limit for each change: 0.5 s, or 1.7 s around a move of the session. | Stricter than the drain of 2.6 s. **Weaker** than the first drain of 1.0 s around a move, since it accepts [the pause of 1.17 s](bugs/late-private-state.md) that failed. |
 | `BusyThreadSharesItsSessionsWithAnIdleOne` | A message costs 6.5 ms instead of the expected failure's 8 ms. | Justified: 8 ms needs just over both CPUs. It is **weaker** than the heaviest load that fits, and hides missed steps above about 82% of both CPUs. |

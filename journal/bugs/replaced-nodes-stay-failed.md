@@ -8,13 +8,25 @@
 - **Rejected.** A fixed interval before the takeover would count a city's own first nodes as replacements of one that
   fails early. The peak count of nodes is wrong too, because old and new sessions overlap.
 - **Tests.** `replaced_nodes_stay_failed.js`, `FailedNodesTest`.
-- **Cost.** If the leader changes again between the new session and the takeover, or the pool puts the replacement into
-  a shard that has started earlier, the failure stays listed until it is dismissed.
 
 ## Two faults of that fix
 
 An independent model tester found both. A process that took the row of a node that was retired long ago could replace no
 other, so a power loss left one false failure; it now still can. After an upgrade the running nodes were unknown, so one that
 returned counted as the replacement of another; they are now taken from the open sessions. The tests are
-`RetiredNodeTakesNoReplacementFromAFailedOne` and `NodeThatReturnsAfterAnUpgradeReplacesNoOther`. On overloaded CPUs, the tester's
-script for the first failed in 1 of about 20 runs, with both former nodes listed. That fits the cost above, but was not traced.
+`RetiredNodeTakesNoReplacementFromAFailedOne` and `NodeThatReturnsAfterAnUpgradeReplacesNoOther`.
+
+## A second leader change
+
+- **Symptom.** On overloaded CPUs, `retired_node_causes_false_failure.js` failed in 1 of about 20 runs, and was deleted without a trace.
+- **Cause.** It failed again in 1 of 72 runs, 12 at a time on 3 CPUs. In that run's log, the leader of term 3 opened both new sessions. The
+  leader of term 4 followed 0.83 s later, and took the former ones over. A leader that had never heard a node dated its silence from its own
+  start, which followed the replacements.
+- **Fix.** The silence of such a node dates from its last record, since a node with a partition writes one in every step. That also counts
+  a replacement in a shard that has recovered sooner. The script is restored.
+- **Rejected, by reasoning.** Going back over short terms: it needs a limit for "short", and would count a planned restart just before
+  a host's failure.
+- **Tests.** `replaced_nodes_stay_failed.js --leader-change` failed 3 of 3 runs without the fix.
+  `NodeThatStartsAfterTheLastRecordReplacesAcrossLeaderChanges` and `NodeThatStartsWhileAnotherIsIdleDoesNotReplaceIt`.
+- **Remaining.** The log can't date the failure of a node without a partition, and the history forgets the records before its checkpoint
+  at a restart. The leader's start then still counts.

@@ -53,6 +53,14 @@ class FailedNodesTest : public AuthorityTest {
         "takeover {{ session: {} map {{ version: {} last_partition_id: {} }} {} }}",
         to_number(sessions_.at(name)), map.version() + 1, map.last_partition_id(), fields));
   }
+  void write_record(const std::string& name) {
+    const proto::Session& session = *authority.find_open_session(sessions_.at(name));
+    append_record(fmt::format("session_record {{ session: {} sequence: {} handoff {{}} }}",
+                              session.id(), session.last_sequence() + 1));
+  }
+  void start_leader() {
+    append_record(fmt::format("is_leader_start: true leader_term: {} read_barrier {{}}", ++term_));
+  }
   void crash_node(const std::string& name) {
     take_over(name, "reason: REASON_DISCONNECTED silence_ms: 20");
   }
@@ -75,6 +83,7 @@ class FailedNodesTest : public AuthorityTest {
   Indexer indexer_{file_system_, directory_.get_path(), Retention(), state_};
   std::map<std::string, SessionId> sessions_;
   std::int64_t time_us_ = 1'800'000'000'000'000;
+  int term_ = 0;
   bool is_in_gap_ = false;
 };
 
@@ -102,6 +111,27 @@ TEST_F(FailedNodesTest, NodeThatStartedUnderAnEarlierLeaderReplacesNone) {
   for (const char* name : {"a", "b"})
     take_over(name, "reason: REASON_TIMEOUT silence_ms: 4294967295");
   EXPECT_THAT(list_failed_names(), ElementsAre("b"));
+}
+
+TEST_F(FailedNodesTest, NodeThatStartsAfterTheLastRecordReplacesAcrossLeaderChanges) {
+  start_leader();
+  for (const char* name : {"a", "b"}) write_record(name);
+  start_leader();
+  start_node("d");
+  for (int count = 0; count < 8; ++count) start_leader();
+  for (const char* name : {"a", "b"})
+    take_over(name, "reason: REASON_TIMEOUT silence_ms: 4294967295");
+  EXPECT_THAT(list_failed_names(), ElementsAre("b"));
+}
+
+TEST_F(FailedNodesTest, NodeThatStartsWhileAnotherIsIdleDoesNotReplaceIt) {
+  start_leader();
+  write_record("a");
+  start_node("d");
+  for (int count = 0; count < 6; ++count) write_record("b");
+  start_leader();
+  take_over("a", "reason: REASON_TIMEOUT silence_ms: 4294967295");
+  EXPECT_THAT(list_failed_names(), ElementsAre("a"));
 }
 
 TEST_F(FailedNodesTest, NodeThatReturnsAfterAnUpgradeReplacesNoOther) {

@@ -11,6 +11,12 @@ using NodeList = std::vector<KnownNode>;
 constexpr std::ptrdiff_t max_drained_node_count = 1'024;
 // Between the leaders of two shards.
 constexpr std::int64_t max_clock_skew_us = 1'000'000;
+// A leader replaces a failed node within this time.
+constexpr std::int64_t max_takeover_delay_us = 5'000'000;
+
+std::int64_t get_leader_start_us(const ShardMetadata& metadata) {
+  return metadata.leader_starts.empty() ? 0 : metadata.leader_starts.rbegin()->second;
+}
 
 bool is_running(const KnownNode& node) { return node.state == running || node.state == additional; }
 
@@ -64,13 +70,21 @@ void add_unknown_nodes(const proto::OpenSession& open, const CityState& state, N
   }
 }
 
+// If the leader has never heard the node, its replacement may have started under an earlier leader,
+// or in a shard that has recovered sooner.
+std::int64_t get_contact_time_us(const proto::Record& record, const DepartingNode& node,
+                                 const ShardMetadata& metadata) {
+  const std::uint32_t silence_ms = record.takeover().silence_ms();
+  if (silence_ms == UINT32_MAX && node.last_record_time_us)
+    return std::min(*node.last_record_time_us, get_leader_start_us(metadata));
+  return std::max(record.wall_time_us() - std::int64_t{silence_ms} * 1'000,
+                  get_leader_start_us(metadata));
+}
+
 // A replacement can open its session before the takeover, as after a power loss. Returns whether
-// one has started since the leader's last contact with the failed node.
-bool assign_early_replacement(const proto::Record& record, const ShardMetadata& metadata,
+// one has started since the last contact with the failed node.
+bool assign_early_replacement(const proto::Record& record, std::int64_t contact_time_us,
                               NodeList& nodes) {
-  const std::int64_t contact_time_us =
-      std::max(record.wall_time_us() - std::int64_t{record.takeover().silence_ms()} * 1'000,
-               metadata.leader_starts.empty() ? 0 : metadata.leader_starts.rbegin()->second);
   const auto replacement = std::ranges::find_if(nodes, [&](const KnownNode& node) {
     return node.state == additional && node.time_us >= contact_time_us &&
            node.time_us <= record.wall_time_us() + max_clock_skew_us;
@@ -80,16 +94,18 @@ bool assign_early_replacement(const proto::Record& record, const ShardMetadata& 
   return true;
 }
 
-void add_departure(ShardId shard, const proto::Record& record, const std::string& name,
+void add_departure(ShardId shard, const proto::Record& record, const DepartingNode& departing,
                    const CityState& state, NodeList& nodes) {
+  const std::string& name = departing.name;
+  const ShardMetadata& metadata = state.get_shards()[to_number(shard)].authority.get_metadata();
   // A restarted node may open its session before the takeover of its former one.
   if (has_open_session(state, name)) return;
   erase_node(name, nodes);
   KnownNode node{name, failed, shard, record.wall_time_us()};
   if (record.takeover().reason() == proto::Takeover::REASON_DRAINED) {
     node.state = record.takeover().is_changing_shard() ? changing_shard : drained;
-  } else if (assign_early_replacement(
-                 record, state.get_shards()[to_number(shard)].authority.get_metadata(), nodes)) {
+  } else if (assign_early_replacement(record, get_contact_time_us(record, departing, metadata),
+                                      nodes)) {
     return;
   }
   nodes.push_back(std::move(node));
@@ -99,17 +115,33 @@ void add_departure(ShardId shard, const proto::Record& record, const std::string
 
 }  // namespace
 
-std::optional<std::string> find_departing_node(const proto::Record& record,
-                                               const Authority& authority) {
-  if (record.takeover().reason() == proto::Takeover::REASON_CLOSED) return std::nullopt;
-  const auto& sessions = authority.get_metadata().sessions;
-  const auto session = sessions.find(SessionId{record.takeover().session()});
-  if (session == sessions.end() || session->second.is_closed()) return std::nullopt;
-  return session->second.node_name();
+std::optional<DepartingNode> SessionTracker::track_record(const proto::Record& record,
+                                                          const Authority& authority) {
+  const ShardMetadata& metadata = authority.get_metadata();
+  if (record.is_leader_start()) erase_idle_sessions(metadata);
+  if (const SessionId writer{record.session_record().session()};
+      authority.find_open_session(writer) != nullptr) {
+    last_record_times_us_[writer] = record.wall_time_us();
+  }
+  const SessionId id{record.takeover().session()};
+  const auto entry = last_record_times_us_.extract(id);
+  const proto::Session* session = authority.find_open_session(id);
+  if (record.takeover().reason() == proto::Takeover::REASON_CLOSED || session == nullptr)
+    return std::nullopt;
+  return DepartingNode{session->node_name(), entry ? std::optional(entry.mapped()) : std::nullopt};
+}
+
+// A node without a partition writes nothing, so its last record does not date its failure.
+void SessionTracker::erase_idle_sessions(const ShardMetadata& metadata) {
+  const std::int64_t end_time_us = metadata.lineage.last_record().wall_time_us();
+  std::erase_if(last_record_times_us_, [&](const auto& entry) {
+    return end_time_us >
+           std::max(entry.second, get_leader_start_us(metadata)) + max_takeover_delay_us;
+  });
 }
 
 void update_failed_nodes(ShardId shard, const proto::Record& record,
-                         const std::optional<std::string>& departing_node, const CityState& state,
+                         const std::optional<DepartingNode>& departing_node, const CityState& state,
                          HistoryWriter& writer) {
   if (!record.has_takeover() && !record.has_open_session()) return;
   NodeList nodes = writer.read_nodes();

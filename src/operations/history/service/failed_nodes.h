@@ -11,14 +11,29 @@
 
 namespace nimbara::history {
 
-// Returns the name of the node whose open session `record` takes over. Call it before `authority`
-// applies the record, which removes the session.
-[[nodiscard]] std::optional<std::string> find_departing_node(const proto::Record& record,
-                                                             const Authority& authority);
+struct DepartingNode {
+  std::string name;
+  // The wall time of its last record, if it is known to have been writing until its leader's end.
+  std::optional<std::int64_t> last_record_time_us;
+};
 
-// `shard` has accepted `record`, and `departing_node` is the result of find_departing_node for it.
+// Follows the sessions of one shard through consecutive records.
+class SessionTracker {
+ public:
+  // Returns the node whose open session `record` takes over. Call it before `authority` applies the
+  // record, which removes the session.
+  [[nodiscard]] std::optional<DepartingNode> track_record(const proto::Record& record,
+                                                          const Authority& authority);
+
+ private:
+  void erase_idle_sessions(const ShardMetadata& metadata);
+
+  std::map<SessionId, std::int64_t> last_record_times_us_;
+};
+
+// `shard` has accepted `record`, and `departing_node` is the result of track_record for it.
 void update_failed_nodes(ShardId shard, const proto::Record& record,
-                         const std::optional<std::string>& departing_node, const CityState& state,
+                         const std::optional<DepartingNode>& departing_node, const CityState& state,
                          HistoryWriter& writer);
 
 // Compares the known nodes of `shard` with the state that follows a gap.

@@ -7,7 +7,6 @@
 #include "objects/dormant_group.h"
 #include "operations/history/database/time_text.h"
 #include "operations/history/service/configuration.h"
-#include "operations/history/service/failed_nodes.h"
 #include "protocol/codec/rules.h"
 #include "storage/encoding.h"
 #include "storage/files.h"
@@ -125,6 +124,7 @@ void Indexer::consume_state(ShardId shard, const StreamElement& element) {
     if (is_cursor_replaced(cursor, previous_lineage, authority.get_metadata().lineage))
       throw_lost_entry(cursor.log_index);
   }
+  shards_[shard].sessions = {};
   shards_[shard].applied_byte_count = std::numeric_limits<std::int64_t>::max();
   cursor.movement_index = std::max(cursor.movement_index, element.index);
   // A new city has the cursor at its first entry.
@@ -161,7 +161,7 @@ void Indexer::consume_entry(ShardId shard, const StreamElement& element,
   // Only a gap lets a shard pass a record that it depends on. That gap then follows this record,
   // and all that was read before it, whatever their clocks say.
   const std::vector<ShardId> dependent_shards = state_.list_shards_ahead_of(shard);
-  const std::optional<std::string> departing_node = find_departing_node(record, state.authority);
+  const auto departing_node = shards_[shard].sessions.track_record(record, state.authority);
   const ApplyResult result = state.authority.apply(element.index, record);
   state.authority.set_operation_observer({});
   if (shard == ShardId{} && record.is_leader_start())

@@ -4,6 +4,7 @@
 #include "operations/history/database/movement_recorder.h"
 #include "operations/history/follower/city_follower.h"
 #include "operations/history/service/entry_extractor.h"
+#include "operations/history/service/failed_nodes.h"
 #include "operations/history/service/history_writer.h"
 #include "storage/file_system.h"
 
@@ -91,6 +92,7 @@ class Indexer final : public LogConsumer {
 
   struct Shard {
     MovementRecorder movement;
+    SessionTracker sessions;
     LogIndex checkpoint_index{};
     LogIndex first_reader_index{};
     std::uint64_t checkpoint_byte_count = 0;

@@ -1,6 +1,8 @@
 // After a power loss, every process starts again, and the nodes have new default names (HOST-PID). The city is healthy, but
 // `status` reports the former nodes as failed until staff dismiss them. --control keeps the nodes' names.
-import { Cluster, IS_CONTROL, callAction, expectEqual, sleep } from "../../harness/index.js";
+// With --leader-change, the leader that has opened the new sessions restarts before it takes the former ones over.
+// Variants: --leader-change
+import { Cluster, IS_CONTROL, callAction, expectEqual, sleep, waitUntil } from "../../harness/index.js";
 
 const cluster = await Cluster.start({ nodeCount: 2, hasConsole: true, configureProcesses(cluster) {
   for (const name of IS_CONTROL ? [] : ["node-0", "node-1"]) cluster.commandLines.get(name).splice(1, 2); // Removes --name.
@@ -8,6 +10,14 @@ const cluster = await Cluster.start({ nodeCount: 2, hasConsole: true, configureP
 const ada = await cluster.connectClient("ada");
 await cluster.stopAllProcesses();
 cluster.startProcesses([...cluster.commandLines.keys()]);
+if (process.argv.includes("--leader-change")) {
+  const nodeNames = ["node-0", "node-1"].map((name) => `-${cluster.getProcessId(name)}`);
+  const { replicas } = await waitUntil("a new node has a session", async () =>
+    (await cluster.fetchStatuses()).find(({ nodes }) => nodes?.some(({ node_name: name }) => nodeNames.some((suffix) => name?.endsWith(suffix)))));
+  const leaderName = `replica-${cluster.replicas.indexOf(replicas.find((replica) => replica.is_leader).address)}`;
+  await cluster.stopProcesses(leaderName);
+  cluster.startProcesses(leaderName);
+}
 await callAction(ada, "ping");
 await sleep(5000); // Exceeds the timeout of the former sessions.
 await cluster.waitForHistory(ada);
