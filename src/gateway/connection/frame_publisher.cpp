@@ -228,7 +228,7 @@ void FramePublisher::send_frame(FramePlan plan, const Object& character, FrameSc
   positions_.erase_reached_positions();
   plan.may_lack_objects = are_entries_overdue() || spectator_.is_awaiting_target() ||
                           !subscription_.list_awaited_shards(viewpoint_->pose).empty() ||
-                          positions_.is_any_feed_behind(subscription_.get_shards());
+                          positions_.is_any_feed_behind(subscription_.get_shards(), now);
   view_.write_frame(scratch.workspace, plan, character, *viewpoint_, frame);
   if (plan.is_first_frame && !is_resumed_ && !context_.feeds.world.has_private_state(character))
     private_view_.write_lent_character(character, frame);

@@ -30,6 +30,7 @@ void LogDispatcher::handle_message(ShardFeed& feed, ConnectionId connection,
   for (const proto::Input& login : message->inputs().inputs()) handle_refused_login(login);
   if (message->has_world_fields())
     context_.definition.get_world_fields().install_fields(feed.shard, message->world_fields());
+  if (message->may_lack_imports()) feed.import_warning_time = now;
   if (message->has_moved_district()) feeds.links.install_addresses(message->moved_district());
   if (message->has_gateway_directory())
     context_.load.advisor.install_directory(message->gateway_directory());

@@ -4,6 +4,12 @@
 #include "protocol/codec/districts.h"
 
 namespace nimbara::gateway {
+namespace {
+
+// Covers the imports after a cut, and a failed leader until its own silence sets the flag.
+constexpr Duration import_warning_lifetime = 400ms;
+
+}  // namespace
 
 FeedPositions::FeedPositions(ShardLinks& links, const CityMirror& mirror,
                              const proto::ToGateway::Activate& activation, Instant now)
@@ -41,9 +47,11 @@ bool FeedPositions::can_start_view(std::span<const ShardId> shards, Instant now)
          std::ranges::all_of(shards, is_current_or_stalled);
 }
 
-bool FeedPositions::is_any_feed_behind(std::span<const ShardId> shards) const {
+bool FeedPositions::is_any_feed_behind(std::span<const ShardId> shards, Instant now) const {
   return std::ranges::any_of(shards, [&](ShardId shard) {
-    return links_.find_feed(shard)->monitor.is_silent() || !is_current(shard);
+    const ShardFeed& feed = *links_.find_feed(shard);
+    return feed.monitor.is_silent() || !is_current(shard) ||
+           now < feed.import_warning_time + import_warning_lifetime;
   });
 }
 

@@ -25,7 +25,7 @@ class FeedPositions {
   // between their feeds. The view's topics must be ready.
   [[nodiscard]] bool can_start_view(std::span<const ShardId> shards, Instant now);
   // Returns whether the linked `shards` may have objects that the mirror lacks or must not show.
-  [[nodiscard]] bool is_any_feed_behind(std::span<const ShardId> shards) const;
+  [[nodiscard]] bool is_any_feed_behind(std::span<const ShardId> shards, Instant now) const;
   // Returns whether a forced recovery of one of the linked `shards` has lost the client's position.
   [[nodiscard]] bool has_lost_position(std::span<const ShardId> shards) const;
   // Call it for each frame.

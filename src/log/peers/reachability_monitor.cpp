@@ -83,6 +83,15 @@ std::map<ShardId, std::set<std::string>> ReachabilityMonitor::collect_unreachabl
   return replicas;
 }
 
+bool ReachabilityMonitor::has_silent_peer(const std::function<bool(ShardId)>& has_link) const {
+  for (const auto& [source, received] : reports_) {
+    for (const std::uint32_t shard : received.report.silent_shards()) {
+      if (ShardId{shard} == own_shard_ || !has_link(ShardId{shard})) return true;
+    }
+  }
+  return !silent_shards_.empty();
+}
+
 std::optional<ShardId> ReachabilityMonitor::handle_connect(ConnectionId connection,
                                                            const PeerIdentity& peer) {
   if (peer.role != Role::replica) return std::nullopt;

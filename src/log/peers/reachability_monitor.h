@@ -2,6 +2,7 @@
 // meanwhile, so it has no other sign of such a cut.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -29,6 +30,9 @@ class ReachabilityMonitor {
   // Returns, for each reporting shard, the replicas of this shard that it does not reach.
   [[nodiscard]] std::map<ShardId, std::set<std::string>> collect_unreachable_replicas(
       const std::string& leader_address) const;
+  // Returns whether a link between this leader and another shard is silent in either direction, or
+  // a shard for which `has_link` returns false is silent for a reporting leader.
+  [[nodiscard]] bool has_silent_peer(const std::function<bool(ShardId)>& has_link) const;
 
   // For the connections that it has dialled.
   [[nodiscard]] bool owns_connection(ConnectionId connection) const {

@@ -172,13 +172,35 @@ void ShardLinks::install_addresses(const proto::District& district) {
   pool_.install_addresses(district);
   proto::FromReplica message;
   *message.mutable_moved_district() = district;
+  send_to_peers({Role::gateway, Role::simulation}, message);
+}
+
+void ShardLinks::send_to_peers(std::initializer_list<Role> roles,
+                               const proto::FromReplica& message) {
   for (const ConnectionId connection : peers_.collect_connections()) {
     const Peer* peer = peers_.find_peer(connection);
     if (peer != nullptr && peer->has_sent_hello &&
-        (peer->identity.role == Role::gateway || peer->identity.role == Role::simulation)) {
+        std::ranges::count(roles, peer->identity.role) > 0) {
       peers_.send(connection, message);
     }
   }
+}
+
+// Any shard may have sealed a group for any position in this district, and only it has that group.
+// Shard 0 links to all, so its reports cover the shards to which this leader has no link.
+void ShardLinks::report_missing_imports() {
+  const auto has_link = [&](ShardId shard) { return pool_.get_links().contains(shard); };
+  // A link of a new leader is not silent yet, even if that of its predecessor was.
+  const bool is_starting =
+      environment_.get_time() < start_time_ + silence_threshold + ping_interval &&
+      answered_shards_.size() < pool_.get_links().size();
+  if (!is_starting && !monitor_.has_silent_peer(has_link) &&
+      std::ranges::none_of(fenced_shards_, has_link)) {
+    return;
+  }
+  proto::FromReplica message;
+  message.set_may_lack_imports(true);
+  send_to_peers({Role::gateway}, message);
 }
 
 Instant ShardLinks::poll() {
@@ -295,6 +317,7 @@ void ShardLinks::check_links(Instant now) {
   acknowledge_partial_messages();
   for (const ShardId shard : pool_.check_links(now)) answered_shards_.erase(shard);
   monitor_.check_replicas(pool_.get_layout(), collect_silent_shards());
+  report_missing_imports();
   for (auto& [shard, link] : pool_.get_links()) send_ping(link);
 }
 

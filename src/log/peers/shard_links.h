@@ -97,6 +97,8 @@ class ShardLinks {
   void acknowledge_partial_messages();
   void handle_report(ShardId source, const proto::ReachabilityReport& report);
   [[nodiscard]] std::vector<ShardId> collect_silent_shards() const;
+  void report_missing_imports();
+  void send_to_peers(std::initializer_list<Role> roles, const proto::FromReplica& message);
   void check_links(Instant now);
 
   Environment& environment_;
@@ -111,6 +113,7 @@ class ShardLinks {
   std::map<ShardId, std::uint32_t> min_recovery_counts_;
   std::set<ShardId> answered_shards_;  // Since their links were opened.
   std::set<ShardId> fenced_shards_;    // By their latest answers.
+  Instant start_time_ = environment_.get_time();
   Instant next_check_time_;
 };
 
