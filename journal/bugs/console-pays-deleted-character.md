@@ -17,3 +17,9 @@
 - **The original script** of the restart fills the log with arguments of 10,000 bytes. The manual's limit is 8 KiB, which
   another fix now enforces, so that script ends in its setup. Its copy in `fixed/` sends the same 24 MB in arguments of
   8,000 bytes, and differs in nothing else.
+
+## The other commands
+
+An independent model tester stalled the console's links for 1.3 s, while a user replaced its character. `freeze` and `membership` then had
+status 200, but changed the deleted character, because that refused only goods. It now refuses every command for a character, so staff
+`undelete` it first. The test is `StaffTest.DeletedCharacterRefusesCommands`.

@@ -179,9 +179,7 @@ void apply_to_character(Transaction& transaction, const Command& command) {
   require(get_kind(character) == proto::KIND_PLAYER_CHARACTER &&
               !get_controller_state(*character.data).access().is_service(),
           proto::RESULT_WRONG_KIND);
-  require(!(command.has_mint() || command.has_restore()) ||
-              !is_deleted(get_controller_state(*character.data).user()),
-          proto::RESULT_UNKNOWN_TARGET);
+  require(!is_deleted(get_controller_state(*character.data).user()), proto::RESULT_UNKNOWN_TARGET);
   switch (command.type_case()) {
     case Command::kKick:
       return kick_character(transaction, command);

@@ -140,6 +140,15 @@ TEST_F(StaffTest, DeletedCharacterGetsNeitherMintedNorReturnedGoods) {
   EXPECT_EQ(get_balance(alice), holder_balance);
 }
 
+TEST_F(StaffTest, DeletedCharacterRefusesCommands) {
+  copy_user(bob, "version: 1 deletion_wall_time_us: 5");
+
+  for (const char* command : {"freeze { is_enabled: true }", "revive {}", "teleport {}",
+                              "set_membership { channel: 'police' is_member: true }"}) {
+    EXPECT_EQ(run_command(bob, command), proto::RESULT_UNKNOWN_TARGET) << command;
+  }
+}
+
 TEST_F(StaffTest, FrozenCharacterNeitherActsNorIsCarried) {
   ASSERT_EQ(run_as(alice, car, "mount {}"), proto::RESULT_OK);
   EXPECT_EQ(run_command(alice, "freeze { is_enabled: true }"), proto::RESULT_OK);
