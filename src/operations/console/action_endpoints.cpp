@@ -184,8 +184,9 @@ proto::Action build_announcement(Backend& /*backend*/, const ApiRequest& request
 
 proto::Pose read_destination(Backend& backend, const json& arguments) {
   if (!arguments.contains("to")) return read_pose(arguments);
-  if (arguments.contains("x") || arguments.contains("y")) {
-    throw std::invalid_argument("expected either `to` or x and y, not both");
+  if (arguments.contains("x") || arguments.contains("y") || arguments["z"] != 0 ||
+      arguments["instance"] != 0) {
+    throw std::invalid_argument("expected either `to`, or x, y, z and instance, not both");
   }
   const proto::Object destination = backend.city.get_object(arguments["to"]).object;
   if (!destination.has_pose()) throw std::invalid_argument("`to` has no position");
@@ -229,6 +230,8 @@ proto::Action build_mint(Backend& backend, const ApiRequest& request) {
   if (!arguments.contains("type") && !arguments.contains("amount")) {
     throw std::invalid_argument("type or amount is required");
   }
+  if (arguments.contains("quantity") && !arguments.contains("type"))
+    throw std::invalid_argument("quantity counts the units of `type`, which is missing");
   proto::Action action = make_character_command(backend, request);
   proto::StaffCommand::Mint& mint = *action.mutable_staff()->mutable_mint();
   mint.set_type_name(arguments.value("type", ""));
