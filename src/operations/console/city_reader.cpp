@@ -128,6 +128,13 @@ ObjectId CityReader::find_key_owner(const std::string& key) const {
 }
 
 void CityReader::require_current_state() const {
+  require_current_history();
+  await_recent_state(*service_, [](const std::vector<ShardStatus>& shards) {
+    return std::ranges::max(shards, {}, &ShardStatus::applied_age).applied_age;
+  });
+}
+
+void CityReader::require_current_history() const {
   const history::ServiceStatus status = service_->get_status();
   require_reachable_city();
   for (const ShardStatus& shard : status.shards) require_caught_up(shard, shard.applied_index);
@@ -137,7 +144,11 @@ void CityReader::require_current_state() const {
         "the history waits for a shard that does not answer, or for an erasure's rewrite");
   }
   await_recent_state(*service_, [](const std::vector<ShardStatus>& shards) {
-    return std::ranges::max(shards, {}, &ShardStatus::applied_age).applied_age;
+    Duration age{};
+    for (const ShardStatus& shard : shards) {
+      if (shard.is_reachable) age = std::max(age, shard.applied_age);
+    }
+    return age;
   });
 }
 

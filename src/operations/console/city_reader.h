@@ -62,6 +62,8 @@ class CityReader {
                                                            std::size_t limit) const;
   // Requires that the history has caught up in every shard.
   void require_current_state() const;
+  // Likewise in every reachable shard, which then depends on no unread record of another.
+  void require_current_history() const;
   // Requires that the lists of objects omit no shard.
   void require_complete_state() const;
   // Requires that the leader of some shard answers, and that some shard's copy is not outdated.

@@ -27,7 +27,14 @@ history::Database open_current_history(const history::HistoryService& service, I
 }
 
 ReturnInputs make_inputs(const Backend& backend, const ApiRequest& request) {
-  return {[&backend](ObjectId id) { return backend.history.find_object(id); },
+  const auto find_object = [&backend,
+                            has_transfer = request.arguments.contains("transfer")](ObjectId id) {
+    auto state = backend.history.find_object(id);
+    // A trace that leads into a stopped district may continue in its unread records.
+    if (state && has_transfer) backend.city.require_current_shard(state->shard);
+    return state;
+  };
+  return {find_object,
           [&backend, deadline = request.deadline] {
             return open_current_history(backend.history, deadline);
           },
@@ -47,7 +54,7 @@ ReturnRequest read_request(const Backend& backend, const json& arguments) {
                         .amount = find_integer<std::int64_t>(arguments, "amount"),
                         .has_contents = arguments.value("with_contents", true)};
   if (arguments.contains("digest")) request.digest = arguments["digest"].get<std::string>();
-  if (request.transfer) backend.city.require_current_state();
+  if (request.transfer) backend.city.require_current_history();
   try {
     if (arguments.contains("from")) request.from = backend.city.get_object(arguments["from"]);
     if (arguments.contains("item")) request.item = backend.city.get_object(arguments["item"]);
