@@ -24,3 +24,8 @@ A gateway that hangs and continues reports that in the same way, since a model t
 So does one that has found a new leader (`fixed/game_rules/leader_pause_blames_walking_player`).
 At first each stall sent a further keep-alive for every session, which kept a client on a slow gateway in `GatewayControlTest`. Now only
 sessions that report poses get one.
+
+An independent model tester then stalled a gateway's link to the log, or all replicas, for 0.5 s. The connection survived, so nothing marked
+a session. The gateway now also sends that keep-alive when its feed has had no update for 0.2 s or is silent, and again when that ends. The
+first one is queued with the delayed moves, which an excuse after the stall would follow too late
+(`fixed/game_rules/gateway_link_stall_blames_walking_player`).

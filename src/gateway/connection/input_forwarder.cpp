@@ -28,6 +28,10 @@ void InputForwarder::forward_inputs(const Object& character, std::uint64_t login
   queue_.set_resend_interval(timing.input_resend_interval);
   queue_.forward_inputs(character, now, writer);
   resend_check_time_ = now + timing.resend_check_interval;
+  // The excuse at the start of an interruption arrives together with the moves that it delays.
+  const bool is_interrupted =
+      context_.feeds.links.get_feeds().at(lookup_.get_shard()).monitor.is_interrupted();
+  if (std::exchange(is_feed_interrupted_, is_interrupted) != is_interrupted) mark_resumed();
   // The moves that a stall of this gateway has delayed count like those of a resumption.
   if (now > std::exchange(stall_time_, resend_check_time_ + max_check_delay) ||
       std::exchange(is_resumed_, false))

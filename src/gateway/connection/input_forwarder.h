@@ -38,6 +38,7 @@ class InputForwarder {
   Instant stall_time_ = Instant::max();       // A later call of forward_inputs is overdue.
   Instant excuse_end_time_ = Instant::min();  // A report before it follows an interruption.
   bool is_resumed_ = false;
+  bool is_feed_interrupted_ = false;  // At the latest forward_inputs.
   Instant resend_check_time_ = Instant::min();
 };
 

@@ -84,6 +84,11 @@ std::uint32_t LogMonitor::get_silence_ms() const {
 
 bool LogMonitor::is_silent() const { return get_silence() > GatewayTiming::max_stable_silence; }
 
+bool LogMonitor::is_interrupted() const {
+  constexpr Duration min_interruption = 200ms;
+  return is_silent() || drained_time_ > update_time_ + min_interruption;
+}
+
 bool LogMonitor::is_only_receiving() const {
   return is_silent() && drained_time_ < update_time_ + GatewayTiming::max_stable_silence;
 }

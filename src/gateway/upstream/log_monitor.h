@@ -50,6 +50,8 @@ class LogMonitor {
   [[nodiscard]] std::uint32_t get_silence_ms() const;
   // Returns whether the silence is longer than in a healthy shard.
   [[nodiscard]] bool is_silent() const;
+  // Returns whether it is silent, or has sent no update for several steps.
+  [[nodiscard]] bool is_interrupted() const;
   // Returns whether the shard is silent although its updates still arrive.
   [[nodiscard]] bool is_only_receiving() const;
   // Returns whether the silence is longer than a leader change takes.
