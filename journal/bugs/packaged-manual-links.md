@@ -7,3 +7,6 @@
   `packaging/relocate_links.js` adapts each link, or replaces it with the path in the source.
 - **Tests.** `check_manual` in `tests/system/package/unpack_packages.sh`.
 - **Cost.** None.
+
+The six systemd units still named the former path of `deployment.md` in `Documentation`, as a later model tester found. `check_manual` now
+checks that too.

@@ -78,6 +78,9 @@ check_manual() {
       [[ -e $(dirname "$page")/$link ]] || fail "$page links to $link, which the package lacks"
     done
   done < <(find "$1/share" -name '*.md')
+  while read -r page; do
+    [[ -e $1/$page ]] || fail "a unit's Documentation is $page, which $1 lacks"
+  done < <(sed -n 's|^Documentation=file:///usr/||p' "$1"/lib/systemd/system/*.service)
   diff -r "$repository_root/examples/city/import" "$1/share/nimbara/examples/city/import" ||
     fail "$1 lacks the files that the example's README imports"
   protoc --proto_path="$1/share/nimbara" --descriptor_set_out=/dev/null protocol/game.proto
