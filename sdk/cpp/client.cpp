@@ -548,6 +548,7 @@ void Client::repeat_action(std::uint64_t sequence, const proto::Action& action) 
 void Client::inspect(ObjectId holder) {
   session_->check_login();
   session_->inspection_ = {.holder = holder};
+  session_->hidden_items_.clear();
   session_->request_inspection();
 }
 
