@@ -12,3 +12,6 @@
 - **A fault of the first version,** found by reading it: the lookup trusted the character of the hello, so a client could save a
   refusal in another user's character. It now takes only one that shard 0 lists for the account. Test:
   `cancellation_names_foreign_character.js`.
+- **A queued login** kept its entry if another gateway sent the cancellation, as an independent model tester showed. Shard 0 compared only the
+  connections. The cancellation now has the arrival of the client's queue proof, which identifies the entry. Test:
+  `cancel_after_gateway_failure_keeps_queue_entry.js`.

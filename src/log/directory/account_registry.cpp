@@ -94,7 +94,7 @@ bool AccountRegistry::answer_request(ConnectionId connection, const proto::Accou
   const AccountState state = read_account(authority_.get_state(), request.account());
   if (request.admission().is_cancelled()) {
     slots_.cancel_login({connection, request.request()}, select_character(request, state.row),
-                        state.characters, now);
+                        request.admission().arrival(), state.characters, now);
     return true;
   }
   proto::FromReplica message = make_account_reply(request.account(), request.request(), state);

@@ -60,9 +60,10 @@ void SlotAllocator::handle_request(ConnectionId connection, const proto::Account
 
 // The early query revokes the ticket unless a login has used it.
 void SlotAllocator::cancel_login(AccountRequester requester, ObjectId character,
-                                 std::span<const ObjectId> characters, Instant now) {
+                                 std::uint64_t arrival, std::span<const ObjectId> characters,
+                                 Instant now) {
   if (const WaitingLogin* login = queue_.find_login(character);
-      login != nullptr && login->requester == requester) {
+      login != nullptr && (login->requester == requester || login->arrival == arrival)) {
     queue_.erase_login(character);
   }
   for (const ObjectId id : characters) {

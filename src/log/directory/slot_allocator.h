@@ -27,8 +27,9 @@ class SlotAllocator {
   void handle_request(ConnectionId connection, const proto::AccountRequest& request,
                       ObjectId character, const AccountState& account, proto::AccountReply& reply,
                       Instant now);
-  // Drops what the login of `requester` holds. `characters` are all of the user's.
-  void cancel_login(AccountRequester requester, ObjectId character,
+  // Drops what the login of `requester` holds. `characters` are all of the user's. `arrival`
+  // identifies its queue entry from another gateway.
+  void cancel_login(AccountRequester requester, ObjectId character, std::uint64_t arrival,
                     std::span<const ObjectId> characters, Instant now);
   // Gives a slot to a character that has logged in without one. Repeat it until the slot is saved.
   void add_online_character(ObjectId character, std::uint64_t ticket, Instant now);
