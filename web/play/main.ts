@@ -54,7 +54,10 @@ function runPage(client: Client, levelLoader: LevelLoader, loginEvents: readonly
     "connection",
     ({ type }) => type === "switched" && showToast("Switched to another gateway"),
   );
-  addEventListener("pagehide", () => void client.logout());
+  addEventListener("pagehide", () => {
+    void client.logout();
+    client.abortSession(); // The page will read no further result.
+  });
 
   const getSource = () => [client.world, client.location.instance, levelLoader.level] as const;
   let source = getSource();

@@ -349,8 +349,9 @@ export class Client extends Emitter<ClientEvents> {
     await this.ended;
   }
 
-  /** Closes the connections without a logout. */
+  /** Closes the connections. It starts no logout, but one that has started no longer awaits any result. */
   abortSession(): void {
+    if (this.#logoutState !== "none") this.#sendRequest({ case: "logout", value: { isImmediate: true } });
     this.#endSession("aborted", "");
   }
 
