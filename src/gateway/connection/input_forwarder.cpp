@@ -22,9 +22,13 @@ void InputForwarder::forward_inputs(const Object& character, std::uint64_t login
                                     Instant now) {
   constexpr Duration max_check_delay = 150ms;
   constexpr Duration max_report_delay = 1s;
+  const GatewayTiming& timing = context_.feeds.links.get_timing();
+  // The moves that a stall of this gateway has delayed count like those of a resumption. The calls
+  // continue while only the client is silent.
+  if (now > std::exchange(stall_time_, now + timing.resend_check_interval + max_check_delay))
+    mark_resumed();
   if (!is_client_live(now)) return;
   const InputWriter writer = make_input_writer(login_epoch);
-  const GatewayTiming& timing = context_.feeds.links.get_timing();
   queue_.set_resend_interval(timing.input_resend_interval);
   queue_.forward_inputs(character, now, writer);
   resend_check_time_ = now + timing.resend_check_interval;
@@ -32,10 +36,7 @@ void InputForwarder::forward_inputs(const Object& character, std::uint64_t login
   const bool is_interrupted =
       context_.feeds.links.get_feeds().at(lookup_.get_shard()).monitor.is_interrupted();
   if (std::exchange(is_feed_interrupted_, is_interrupted) != is_interrupted) mark_resumed();
-  // The moves that a stall of this gateway has delayed count like those of a resumption.
-  if (now > std::exchange(stall_time_, resend_check_time_ + max_check_delay) ||
-      std::exchange(is_resumed_, false))
-    excuse_end_time_ = now + max_report_delay;
+  if (std::exchange(is_resumed_, false)) excuse_end_time_ = now + max_report_delay;
   // Only a pose report can be a violation.
   const bool needs_excuse = now < excuse_end_time_ && queue_.has_report();
   if (needs_excuse) excuse_end_time_ = Instant::min();
