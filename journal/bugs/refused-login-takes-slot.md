@@ -5,3 +5,6 @@
 - **Cause.** Shard 0 granted the slot before the gateway had read the character.
 - **Fix.** Shard 0 checks [the user's row](../user-rows.md) first.
 - **Test.** `fixed/users/banned_login_holds_player_slot.js`, `fixed/users/deleted_character_slot_replaces_session.js`.
+
+A login that was refused while it waited in the queue still left its entry, which took the next slot for 10 s, as a later model tester showed.
+The gateway now cancels that entry, or a slot that it has just got (`fixed/users/refused_queued_login_takes_slot.js`).

@@ -184,14 +184,17 @@ void PlayerConnection::handle_account_reply(const proto::AccountReply& reply, In
     return;
   }
   const proto::UserRow row = read_user_row(reply);
+  const bool was_queued = client_.admission.is_queued();
   if (const auto denial = find_denial(
           row, *client_.claims, context_.definition.is_allowlist_required(), context_.environment);
       denial && is_login && row.revision() != 0) {
-    return channel_.close_connection(denial->reason, denial->detail);
+    channel_.close_connection(denial->reason, denial->detail);
+  } else {
+    client_.admission.handle_reply(reply, channel_, now);
   }
-  const bool was_queued = client_.admission.is_queued();
-  client_.admission.handle_reply(reply, channel_, now);
-  if (client_.admission.is_queued()) {
+  if (channel_.is_closed()) {
+    if (was_queued) client_.admission.send_cancellation(context_, channel_);
+  } else if (client_.admission.is_queued()) {
     if (!was_queued) send_heartbeat(now);
   } else if (is_waiting()) {
     start_session(*client_.claims, {}, now);
