@@ -58,4 +58,7 @@ added nine passages. A model checked them by reading; the `systemctl` commands w
 | A restore without a history logged an error | Fixed: it logs where the new history starts (`restore_without_history_logs_error.js`). |
 | Overtaking events; the secret's rotation; `NIMBARA_JOIN_TOKEN` under `up`; a bag with over 128 items; the player limit after a restore | Fixed earlier |
 | A hung node's repeated timeouts; a full shard's timers; a stopped shard's effects; `--from-replicas` | The promise stays; see the README's known issues. |
-| Area events from 0.25 s before an entry; a taken key among over 16 MiB of placements; a crossing of over 4 slots; snapshots above 8 GiB; metrics without TLS | The promise stays, and the other page states where the system falls short of it. |
+| A taken key among over 16 MiB of placements; a crossing of over 4 slots | The promise stays, and the other page states where the system falls short of it. |
+| Area events from 0.25 s before an entry | [Fixed within a district](area-event-before-entry.md), and open between two. |
+| Snapshots above 8 GiB | Page: the promise said "of any size", and now refers to the limit in `limits.md`. The system is unchanged. |
+| Metrics without TLS | Open, and not attempted. A refusal would stop each process that follows the manual of 0.5.0 with `--metrics` on a private network, and TLS there is a new feature. `open/operations/metrics_listen_in_plaintext.js` is expected to fail. |

@@ -1,8 +1,8 @@
 // Every replica keeps the last 20 s of its online characters' positions. The gateway fetches this
-// trail for an area event from before a switch, or if the character has since entered or left the
-// area by a teleport or over 0.2 s, has teleported twice within a frame, or has moved during a
-// stall of its feed. It also does so if a snapshot or another shard's feed has changed its copy,
-// which may then have skipped a state. The shard's later events wait meanwhile.
+// trail for an area event from before a switch, or if the character may since have entered or left
+// the area, has teleported twice within a frame, or has moved during a stall of its feed. It also
+// does so if a snapshot or another shard's feed has changed its copy, which may then have skipped a
+// state. The shard's later events wait meanwhile.
 //
 // The client gets the gap flag instead of the event if the trail is lost: the leader has restarted,
 // or the character's former shard has not sent its part along and is silent for 3 s. It also gets
@@ -19,10 +19,6 @@ namespace {
 
 using enum AudienceRelation;
 
-// How far a moving viewpoint's pose may be from the time of an area event that it decides.
-constexpr Duration max_recent_age = 200ms;
-constexpr int max_slots_per_round = 10;  // At the lowest clock rate.
-
 bool is_in_area(InstanceId instance, const Vector3& position, const proto::Event::Area& area) {
   return instance == InstanceId{area.instance()} &&
          get_distance(position, from_proto(area.center())) <= area.radius();
@@ -32,9 +28,7 @@ bool is_in_area(InstanceId instance, const Vector3& position, const proto::Event
 
 void PositionHistory::start_round(Instant now, Duration slot_duration) {
   slot_duration_ = slot_duration;
-  const Instant previous_time = std::exchange(round_time_, now);
-  recent_time_ =
-      std::clamp(previous_time, now - max_slots_per_round * slot_duration, now) - max_recent_age;
+  round_time_ = now;
 }
 
 std::optional<Tick> PositionHistory::observe_viewpoint(const RootCopy& viewpoint) {
@@ -46,15 +40,12 @@ std::optional<Tick> PositionHistory::observe_viewpoint(const RootCopy& viewpoint
 // meantime. The log has no trail of a hidden viewpoint, which only staff have.
 AudienceRelation PositionHistory::find_relation(const EventWindow::Entry& entry,
                                                 const RootCopy& viewpoint) {
-  using PathRelation = ViewpointPath::Relation;
   const proto::Event::Area& area = entry.event.event().area();
   const bool is_hidden = viewpoint.object.layers == 0;
   if (!is_hidden && !viewpoint.confirmed_point.includes_event(entry)) return pending;
-  const Instant earliest_time{entry.earliest_time};
-  const PathRelation relation = path_.get_relation(area, earliest_time);
-  if (relation == PathRelation::inside) return inside;
-  if (relation == PathRelation::outside) return outside;
-  if (is_hidden || (relation == PathRelation::at_edge && earliest_time >= recent_time_)) {
+  const AudienceRelation relation = path_.get_relation(area, Instant{entry.earliest_time});
+  if (relation != unknown) return relation;
+  if (is_hidden) {
     const Pose& pose = viewpoint.object.pose;
     return is_in_area(pose.instance, pose.position, area) ? inside : outside;
   }

@@ -35,7 +35,6 @@ class PositionHistory {
   ViewpointPath path_;
   Instant round_time_ = Instant::max();
   Duration slot_duration_{};
-  Instant recent_time_;  // At an area's edge, the present position decides the events after it.
   std::optional<TrailRange> awaited_range_;
 };
 

@@ -9,8 +9,6 @@
 namespace nimbara::gateway {
 namespace {
 
-constexpr double max_sample_radius = quanta_per_meter;
-constexpr double min_jump_distance = 4 * quanta_per_meter;
 // A longer interval between two poses ends the path, unless it is at most two slots.
 constexpr Duration max_pose_interval = 1s;
 // A backlog or a reset of a late feed applies many steps between two frames.
@@ -34,7 +32,8 @@ std::optional<Tick> ViewpointPath::add_pose(const RootCopy& viewpoint, Instant n
   std::optional<Tick> seen_tick;
   if (object.id != id_ || has_skipped_steps ||
       (has_skipped_teleport && !is_bug_planted("path_omits_teleport"))) {
-    samples_.clear();
+    coarse_track_.samples.clear();
+    exact_track_.samples.clear();
     if (object.id == id_ && object.tick != tick_) seen_tick = tick_;
   }
   pose_time_ = now;
@@ -42,40 +41,45 @@ std::optional<Tick> ViewpointPath::add_pose(const RootCopy& viewpoint, Instant n
   tick_ = object.tick;
   continuity_id_ = viewpoint.continuity_id;
   teleport_count_ = viewpoint.teleport_count;
-  add_sample(object.pose, now);
+  coarse_track_.add_sample(object.pose, now);
+  exact_track_.add_sample(object.pose, now);
   return seen_tick;
 }
 
-void ViewpointPath::add_sample(const Pose& pose, Instant now) {
-  const double distance = samples_.empty() || samples_.back().instance != pose.instance
-                              ? std::numeric_limits<double>::infinity()
-                              : get_distance(samples_.back().position, pose.position);
-  if (distance <= max_sample_radius) {
-    samples_.back().radius = std::max(samples_.back().radius, distance);
-    return;
-  }
-  samples_.push_back({now, pose.instance, pose.position, 0, distance >= min_jump_distance});
-  while (samples_.size() > 1 && samples_[1].time <= now - event_retention) samples_.pop_front();
+AudienceRelation ViewpointPath::get_relation(const proto::Event::Area& area,
+                                             Instant start_time) const {
+  const AudienceRelation relation = coarse_track_.get_relation(area, start_time);
+  return relation == AudienceRelation::unknown ? exact_track_.get_relation(area, start_time)
+                                               : relation;
 }
 
-ViewpointPath::Relation ViewpointPath::get_relation(const proto::Event::Area& area,
+void ViewpointPath::Track::add_sample(const Pose& pose, Instant now) {
+  const double distance = samples.empty() || samples.back().instance != pose.instance
+                              ? std::numeric_limits<double>::infinity()
+                              : get_distance(samples.back().position, pose.position);
+  if (distance <= max_sample_radius) {
+    samples.back().radius = std::max(samples.back().radius, distance);
+    return;
+  }
+  samples.push_back({now, pose.instance, pose.position});
+  while (samples.size() > 1 && samples[1].time <= now - retention) samples.pop_front();
+}
+
+AudienceRelation ViewpointPath::Track::get_relation(const proto::Event::Area& area,
                                                     Instant start_time) const {
   const Vector3 center = from_proto(area.center());
   bool may_be_inside = false;
   bool may_be_outside = false;
-  bool has_jump = false;
-  for (const Sample& sample : std::views::reverse(samples_)) {
+  for (const Sample& sample : std::views::reverse(samples)) {
     const bool is_same_instance = sample.instance == InstanceId{area.instance()};
     const double distance = get_distance(sample.position, center);
     may_be_inside |= is_same_instance && distance - sample.radius <= area.radius();
     may_be_outside |= !is_same_instance || distance + sample.radius > area.radius();
-    if (sample.time <= start_time) {
-      if (may_be_inside && may_be_outside) return has_jump ? Relation::unknown : Relation::at_edge;
-      return may_be_inside ? Relation::inside : Relation::outside;
-    }
-    has_jump |= sample.is_jump;
+    if (may_be_inside && may_be_outside) break;
+    if (sample.time <= start_time)
+      return may_be_inside ? AudienceRelation::inside : AudienceRelation::outside;
   }
-  return Relation::unknown;
+  return AudienceRelation::unknown;
 }
 
 }  // namespace nimbara::gateway

@@ -12,17 +12,12 @@ namespace nimbara::gateway {
 
 class ViewpointPath {
  public:
-  enum class Relation : std::uint8_t {
-    inside,
-    outside,
-    at_edge,  // It has moved near or across the edge, without a jump.
-    unknown,
-  };
-
   // Returns the previous call's tick if the path lacks poses after it.
   std::optional<Tick> add_pose(const RootCopy& viewpoint, Instant now, Duration slot_duration);
-  // Returns where the viewpoint has been from `start_time` on.
-  [[nodiscard]] Relation get_relation(const proto::Event::Area& area, Instant start_time) const;
+  // Returns `inside` or `outside` if the viewpoint has been there from `start_time` on, and
+  // otherwise `unknown`.
+  [[nodiscard]] AudienceRelation get_relation(const proto::Event::Area& area,
+                                              Instant start_time) const;
 
  private:
   struct Sample {
@@ -30,12 +25,19 @@ class ViewpointPath {
     InstanceId instance{};
     Vector3 position;
     double radius = 0;  // Contains every position until the next sample.
-    bool is_jump = false;
+  };
+  struct Track {
+    void add_sample(const Pose& pose, Instant now);
+    [[nodiscard]] AudienceRelation get_relation(const proto::Event::Area& area,
+                                                Instant start_time) const;
+
+    double max_sample_radius = 0;
+    Duration retention{};
+    std::deque<Sample> samples{};
   };
 
-  void add_sample(const Pose& pose, Instant now);
-
-  std::deque<Sample> samples_;
+  Track coarse_track_{quanta_per_meter, event_retention};
+  Track exact_track_{0, 1s};  // Spares a trail to a viewpoint that only moves near an edge.
   // The state at the latest add_pose.
   Instant pose_time_;
   ObjectId id_{};

@@ -441,6 +441,52 @@ TEST_F(EventDeliveryTest, SendsAnEventFromJustBeforeATeleport) {
   }
 }
 
+TEST_F(EventDeliveryTest, StepAcrossTheEdgeDoesNotChangeAnEarlierEventsAudience) {
+  move_character(4'200);
+  read_frame(delivery_);
+  for (std::uint64_t index = 0; const std::int32_t x : {4'000, 4'200}) {
+    now_ += 10ms;
+    add_events({{++index, nearby}});
+    now_ += 10ms;
+    move_character(x);
+    now_ += 30ms;
+    EXPECT_EQ(read_frame(delivery_).size(), x == 4'000 ? 0U : 1U) << x;
+    EXPECT_FALSE(frame_.has_event_gap());
+  }
+}
+
+TEST_F(EventDeliveryTest, WalkAlongTheEdgeNeedsNoTrail) {
+  for (const std::int32_t x : {4'200, 4'000}) {
+    move_character(x);
+    read_frame(delivery_);
+    now_ += 50ms;
+  }
+  add_events({{1, nearby}});
+  now_ += 10ms;
+  move_character(4'090);
+  write_events(delivery_);
+  EXPECT_EQ(frame_.events_size(), 1);
+}
+
+// The event is of shard 0, and the listener of shard 1, so only their world times order them.
+TEST_F(EventDeliveryTest, KnownDefectSendsAnEventFromBeforeAnEntryIfItsShardsClockIsAhead) {
+  std::uint64_t index = 0;
+  for (const Duration clock_lead : {0ms, 200ms}) {
+    move_character(to_quanta(500));
+    read_frame(delivery_);
+    now_ += 500ms;
+    proto::FeedUpdate update = make_update({{++index, nearby}});
+    update.mutable_events(0)->mutable_events(0)->set_world_time_us(get_world_time_us() +
+                                                                   to_microseconds(clock_lead));
+    store_.apply_update(ShardId{}, update, now_);
+    now_ += 100ms;
+    move_character(0);
+    now_ += 150ms;
+    EXPECT_EQ(read_frame(delivery_).size(), clock_lead == 0ms ? 0U : 1U);
+    now_ += 500ms;
+  }
+}
+
 TEST_F(EventDeliveryTest, DecidesAnEventFromABacklogByThePositionAtItsSave) {
   move_character(409'600);
   read_frame(delivery_);
