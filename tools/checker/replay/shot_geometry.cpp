@@ -61,12 +61,18 @@ double find_recent_speed_mps(const ReplayState& state, ObjectNumber target) {
   const double duration_s = get_max_rewind_s(state) + 0.5;
   const auto step_count = static_cast<std::size_t>(duration_s * tick_hz) + 2;
   const auto steps = timeline.partition_steps.find(timeline.batches.back().partition);
-  if (steps == timeline.partition_steps.end() || steps->second.size() < step_count)
-    return max_body_speed_mps;
+  const bool has_steps =
+      steps != timeline.partition_steps.end() && steps->second.size() >= step_count;
   // The steps exclude an outage, and the time excludes a catch-up.
   const BatchNumber first_batch = std::min(
-      steps->second[steps->second.size() - step_count],
+      has_steps ? steps->second[steps->second.size() - step_count] : no_batch,
       timeline.find_batch(state.time - std::chrono::duration_cast<Duration>(duration_s * 1s)));
+  // A mount or a grapple pulls a body at once, and leaves it in a group.
+  for (const VersionRun& run : std::views::reverse(timeline.objects[target].runs)) {
+    if (run.first_batch <= first_batch) break;
+    if (!run.has_movement_row && !run.details->data.links().empty()) return HUGE_VAL;
+  }
+  if (!has_steps) return max_body_speed_mps;
   double step_length = 0;
   for (const VersionRun& run : std::views::reverse(timeline.objects[target].runs)) {
     if (run.later_velocities != nullptr) return max_body_speed_mps;

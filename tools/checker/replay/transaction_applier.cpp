@@ -141,8 +141,12 @@ bool TransactionApplier::is_gathered(ObjectNumber number, Vector3 position) cons
            obstacles_.may_obstruct_body(object.details->instance, position,
                                         former_members_.at(member));
   };
+  // Only an action waits for the doors. A logout assumes a closed one if its node has not loaded
+  // them.
+  const bool may_lack_doors = state_.action.type_case() == proto::Action::TYPE_NOT_SET;
   return std::ranges::any_of(former_members_, is_at_destination) &&
-         std::ranges::any_of(state_.collect_group(number), is_cut_off);
+         (std::ranges::any_of(state_.collect_group(number), is_cut_off) ||
+          (may_lack_doors && former_members_.contains(number)));
 }
 
 void TransactionApplier::update_pose(ObjectNumber number, const proto::Pose& pose) {

@@ -105,6 +105,13 @@ void verify_grapple(ActionVerifier& verifier) {
                    RESULT_ALREADY_COUPLED, "the actor or the target is coupled");
   verifier.require(!verifier.target.details->public_state.is_frozen(), RESULT_FROZEN,
                    "the target is frozen");
+  // In a cycle, a member that is behind an obstacle could start to steer.
+  const auto members = collect_members(verifier, {verifier.actor_id});
+  if (std::ranges::count(members, verifier.target_id) > 0) {
+    for (const ObjectId member : members)
+      verifier.allow_refusal(!list_obstructed_steering_positions(verifier, member).empty(),
+                             RESULT_OBSTRUCTED);
+  }
   // On a level it pulls the target's whole group.
   for (const ObjectId member : collect_members(verifier, {verifier.target_id}))
     verifier.allow_refusal(verifier.get_details(member).public_state.is_frozen(), RESULT_FROZEN);
