@@ -1,6 +1,6 @@
 # One failed migration blocks the queries of its type
 
-- **Found by** a model's review of the known limits.
+- **Found** before this entry was written; its finder is not recorded.
 - **Symptom.** A migration raises an error for one of three records. A query for another record's key waits until the script is corrected.
 - **Cause.** An index answers only while none of its objects awaits a migration.
 - **No earlier answer is right.** Take two runs that are equal until the correction. In one, the corrected migration keeps the record's key, and in

@@ -119,11 +119,19 @@ void gather_group(Transaction& transaction, ObjectId member, const Object& carri
 
 // On a level only `steering_root` collides, so the offset of `member` may have taken it behind a
 // wall or a door, or into a hill. A shop or a prop has taken it nowhere.
+bool has_untested_offset(const proto::WorldDefinition& definition, const Object& member,
+                         const Object& steering_root) {
+  return member.pose.position != steering_root.pose.position && can_steer(steering_root) &&
+         find_level_definition(definition, member.pose.instance) != nullptr;
+}
+
+// A door that is not loaded counts as closed.
 bool is_cut_off(const Transaction& transaction, const Object& member, const Object& steering_root) {
   const ObstacleMap* obstacles = transaction.get_obstacles();
-  return obstacles != nullptr && member.pose.position != steering_root.pose.position &&
-         can_steer(steering_root) && has_level(transaction, member) &&
-         !can_body_pass(*obstacles, steering_root.pose, member.pose.position);
+  return obstacles != nullptr &&
+         has_untested_offset(transaction.get_definition(), member, steering_root) &&
+         (!obstacles->load_doors(steering_root.pose, member.pose.position) ||
+          !can_body_pass(*obstacles, steering_root.pose, member.pose.position));
 }
 
 // Unlike is_cut_off, it is false if a door has closed after the member was put where it is.
@@ -178,6 +186,18 @@ Steering find_steering(const ObjectStore& store, const Object& member) {
   return {root.id, ObjectId{}};
 }
 
+bool load_group_doors(const proto::WorldDefinition& definition, const ObstacleMap& obstacles,
+                      const ObjectStore& store, const Object& member) {
+  const Object& root = find_root(store, member);
+  return !has_untested_offset(definition, member, root) ||
+         obstacles.load_doors(root.pose, member.pose.position);
+}
+
+bool is_pull(const Transaction& transaction, ObjectId root) {
+  const std::string& name = transaction.get_record().action();
+  return (name == "mount" || name == "grapple") && !transaction.has_teleported(root);
+}
+
 Vector3 get_limited_velocity(const Transaction& transaction, const Object& member) {
   return limit_velocity(transaction, find_root(transaction.get_store(), member),
                         member.pose.velocity);
@@ -220,8 +240,10 @@ void couple_objects(Transaction& transaction, const Object& child, const Object&
   mark_coupled_position(transaction, transaction.get_object(child.id),
                         transaction.get_object(parent.id));
   // A cycle follows its preferred anchor.
-  if (former_root.id == child.id)
-    inherit_body_state(transaction, find_root(store, store.get(child.id)).id, former_root);
+  if (former_root.id != child.id) return;
+  const Object root = find_root(store, store.get(child.id));
+  require(!has_crossed_obstacle(transaction, root, former_root), proto::RESULT_OBSTRUCTED);
+  inherit_body_state(transaction, root.id, former_root);
 }
 
 void mount(Transaction& transaction, const Object& vehicle) {

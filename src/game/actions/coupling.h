@@ -14,6 +14,14 @@ struct Steering {
 
 [[nodiscard]] Steering find_steering(const ObjectStore& store, const Object& member);
 
+// Returns whether `obstacles` has the doors between `member` and its steering root, if they matter.
+// Otherwise the rules assume that a closed one is there.
+[[nodiscard]] bool load_group_doors(const proto::WorldDefinition& definition,
+                                    const ObstacleMap& obstacles, const ObjectStore& store,
+                                    const Object& member);
+// Returns whether a change of the position of `root` is that of a mount or a grapple.
+[[nodiscard]] bool is_pull(const Transaction& transaction, ObjectId root);
+
 // Returns the velocity of `member` within the speed limit of its group. Its latest step may exceed
 // that by a fall, or by the distance of late pose reports.
 [[nodiscard]] Vector3 get_limited_velocity(const Transaction& transaction, const Object& member);

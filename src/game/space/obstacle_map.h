@@ -1,6 +1,8 @@
 // Everything that blocks movement and reach in one partition: the terrain and the closed doors.
 #pragma once
 
+#include <functional>
+
 #include "game/space/terrain.h"
 #include "objects/object_store.h"
 
@@ -9,9 +11,20 @@ namespace nimbara::game {
 // A door in `store` counts by its state there, and any other by its state in `saved_doors`.
 class ObstacleMap {
  public:
-  ObstacleMap(const Terrain& terrain, const ObstacleGrid& saved_doors, const ObjectStore& store)
-      : terrain_(terrain), saved_doors_(saved_doors), store_(store) {}
+  using DoorLoader = std::function<bool(const Pose&, Vector3)>;
 
+  // Without `load_doors`, `saved_doors` is complete.
+  ObstacleMap(const Terrain& terrain, const ObstacleGrid& saved_doors, const ObjectStore& store,
+              DoorLoader load_doors = {})
+      : terrain_(terrain),
+        saved_doors_(saved_doors),
+        store_(store),
+        load_doors_(std::move(load_doors)) {}
+
+  // Returns whether it has every door that can block the line. Otherwise it requests them.
+  [[nodiscard]] bool load_doors(const Pose& pose, Vector3 end) const {
+    return !load_doors_ || load_doors_(pose, end);
+  }
   [[nodiscard]] const Terrain& get_terrain() const { return terrain_; }
   // Call it after a root has entered or left the store, or a transaction has changed it.
   void refresh_root(ObjectId id);
@@ -38,6 +51,7 @@ class ObstacleMap {
   const Terrain& terrain_;
   const ObstacleGrid& saved_doors_;
   const ObjectStore& store_;
+  DoorLoader load_doors_;
   ObstacleGrid own_doors_;
 };
 

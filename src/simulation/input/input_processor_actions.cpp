@@ -4,7 +4,9 @@
 
 #include "core/limits.h"
 #include "core/planted_bugs.h"
+#include "game/actions/coupling.h"
 #include "game/transaction/objects.h"
+#include "game/transaction/reachable_position.h"
 #include "protocol/codec/conversions.h"
 #include "simulation/clock/step_scheduler.h"
 #include "simulation/feed/ghost_feed.h"
@@ -61,6 +63,27 @@ std::size_t hash_action_type(const proto::Action& action) {
 std::size_t hash_action_type(ObjectId actor, const proto::Input::Action& action) {
   return hash_action_type(
       game::parse_action(actor, action.action(), action.is_privileged()).action);
+}
+
+// Returns the roots for which the action asks whether their group has taken them through a door.
+std::vector<ObjectId> list_tested_members(const ObjectStore& store, ObjectId actor_id,
+                                          const game::ParsedAction& parsed) {
+  const proto::Action& action = parsed.action;
+  const Object& actor = store.get(actor_id);
+  const bool ends_links = action.has_release() || action.has_respawn();
+  std::vector<ObjectId> ids;
+  if (!actor.data->links().empty() && !game::is_position_reachable(actor.motion_state) &&
+      (ends_links || action.has_dismount() || action.has_attack() || action.has_detach_object() ||
+       parsed.reach == game::Reach::nearby))
+    ids.push_back(actor_id);
+  for (const std::uint64_t link : actor.data->links()) {
+    if (ends_links && !game::is_position_reachable(store.get(ObjectId{link}).motion_state))
+      ids.push_back(ObjectId{link});
+  }
+  if (const ObjectId target{action.target()};
+      (action.has_mount() || action.has_grapple()) && store.contains(target))
+    ids.push_back(target);
+  return ids;
 }
 
 // Sets parsed.refusal and returns true if the actor's next action has timed out.
@@ -333,17 +356,21 @@ bool InputProcessor::resolve_parties(ObjectId id, const Controller& controller,
 }
 
 bool InputProcessor::load_doors(ObjectId id, game::ParsedAction& parsed) {
-  if (parsed.refusal != proto::RESULT_OK || parsed.reach != game::Reach::nearby ||
-      parsed.parties.empty()) {
-    return true;
+  if (parsed.refusal != proto::RESULT_OK) return true;
+  const ObjectStore& store = writer_.get_store();
+  bool is_ready = true;
+  for (const ObjectId member : list_tested_members(store, id, parsed)) {
+    is_ready &= game::load_group_doors(context_.definition, writer_.get_obstacles(), store,
+                                       store.get(member));
   }
-  const Pose& pose = writer_.get_store().get(id).pose;
-  const std::optional<Pose> target = find_party_pose(writer_, parsed.parties.front());
-  const double max_distance = get_max_request_distance(context_.definition) + 1.0;  // Rounded up.
-  if (!target || measure_distance(pose, *target) > max_distance ||
-      context_.ghost_feed.load_doors(pose, target->position)) {
-    return true;
+  if (parsed.reach == game::Reach::nearby && !parsed.parties.empty()) {
+    const Pose& pose = store.get(id).pose;
+    const std::optional<Pose> target = find_party_pose(writer_, parsed.parties.front());
+    const double max_distance = get_max_request_distance(context_.definition) + 1.0;  // Rounded up.
+    if (target && measure_distance(pose, *target) <= max_distance)
+      is_ready &= context_.ghost_feed.load_doors(pose, target->position);
   }
+  if (is_ready) return true;
   // The pin is not renewed, since the doors' shard may be down.
   update_wait(id, parsed).next_request_time =
       context_.environment.get_time() + input_timing.request_interval;

@@ -5,6 +5,7 @@
 #include <boost/container_hash/hash.hpp>
 
 #include "core/planted_bugs.h"
+#include "game/actions/coupling.h"
 #include "game/actions/loans.h"
 #include "game/actions/messages.h"
 #include "game/space/motion.h"
@@ -16,6 +17,7 @@
 #include "index/query_pages.h"
 #include "objects/group_extent.h"
 #include "protocol/codec/districts.h"
+#include "simulation/feed/ghost_feed.h"
 
 namespace nimbara::simulation {
 namespace {
@@ -309,7 +311,7 @@ void PartitionWriter::commit_transaction(game::Transaction& transaction) {
       note_changed_loan(touched, loan, transaction.has_teleported(touched.id));
       continue;
     }
-    note_changed_root(touched);
+    note_changed_root(touched, game::is_pull(transaction, touched.id));
     if (const Object* object = store_.find(touched.id)) key_claims_.track_object(*object);
     if (needs_seal(touched)) distant_ids.push_back(touched.id);
   }
@@ -394,6 +396,10 @@ bool PartitionWriter::needs_seal(const TouchedObject& touched) const {
           touched.before->pose.position != root->pose.position);
 }
 
+bool PartitionWriter::load_doors(const Pose& pose, Vector3 end) {
+  return context_.ghost_feed.load_doors(pose, end);
+}
+
 void PartitionWriter::claim_ids(std::uint32_t last_counter) {
   if (last_counter == context_.last_counter) return;
   PartitionWriter* previous_writer = context_.writer_with_unsent_ids;
@@ -416,7 +422,7 @@ void PartitionWriter::note_changed_loan(const TouchedObject& touched, MessageId 
                             ObjectId{entry.message->target()}, entry.arrival_time});
 }
 
-void PartitionWriter::note_changed_root(const TouchedObject& touched) {
+void PartitionWriter::note_changed_root(const TouchedObject& touched, bool is_pull) {
   const Object* after = store_.find(touched.id);
   const Object* object = touched.before ? &*touched.before : after;
   if (after != nullptr && !touched.before) pose_history_.detect_weapon(*after);
@@ -431,7 +437,10 @@ void PartitionWriter::note_changed_root(const TouchedObject& touched) {
                                                  after->pose.instance != object->pose.instance),
                             !touched.before});
   const bool is_repositioned = changed_roots_.back().is_repositioned;
-  if (is_repositioned) pose_history_.restart_root(*after);
+  if (is_repositioned) {
+    is_pull ? pose_history_.record_pull(*after, object->pose.position)
+            : pose_history_.restart_root(*after);
+  }
   if (is_repositioned || (after != nullptr && after->pose.heading != object->pose.heading))
     ++reposition_counts_[touched.id];
   if (has_visible_change(touched.before ? &*touched.before : nullptr, after))

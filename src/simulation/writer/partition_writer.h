@@ -151,14 +151,16 @@ class PartitionWriter {
   [[nodiscard]] bool needs_seal(const TouchedObject& touched) const;
   void claim_ids(std::uint32_t last_counter);
   void note_changed_loan(const TouchedObject& touched, MessageId loan, bool is_teleported);
-  void note_changed_root(const TouchedObject& touched);
+  void note_changed_root(const TouchedObject& touched, bool is_pull = false);
+  [[nodiscard]] bool load_doors(const Pose& pose, Vector3 end);
 
   SessionContext& context_;
   PartitionId partition_;
   SealHandler seal_roots_;
   Rectangle district_area_ = get_own_area(context_.definition);
   ObjectStore store_;
-  game::ObstacleMap obstacles_{context_.terrain, context_.saved_doors, store_};
+  game::ObstacleMap obstacles_{context_.terrain, context_.saved_doors, store_,
+                               std::bind_front(&PartitionWriter::load_doors, this)};
   KeyClaimTracker key_claims_{store_};
   PoseHistory pose_history_{context_, store_};
   Tick highest_tick_{};

@@ -52,6 +52,11 @@ void PoseHistory::restart_root(const Object& root) {
   add_keyframe(root, steps_.back().index, root.pose.position);
 }
 
+void PoseHistory::record_pull(const Object& root, Vector3 former_position) {
+  add_keyframe(root, steps_.back().index - 1, former_position);
+  add_keyframe(root, steps_.back().index, root.pose.position);
+}
+
 void PoseHistory::record_turn(const Object& root, Slot slot) {
   add_keyframe(root, get_step_index(static_cast<std::int64_t>(to_number(slot)) - 1),
                root.pose.position);

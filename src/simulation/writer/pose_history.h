@@ -29,6 +29,9 @@ class PoseHistory {
   void adopt_root(const Object& root);
   // Call it after a teleport.
   void restart_root(const Object& root);
+  // Call it after a mount or a grapple has moved the root. That counts as a part of the latest
+  // step.
+  void record_pull(const Object& root, Vector3 former_position);
   void release_root(ObjectId id) { tracks_.erase(id); }
   // Call it before the step of `slot` changes the root's velocity.
   void record_turn(const Object& root, Slot slot);
