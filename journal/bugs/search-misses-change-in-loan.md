@@ -24,6 +24,8 @@
 - **Rejected, by reasoning.** Waiting for each lent ghost in the radius misses a teleport into it, and never ends for an object
   that is lent back to back. Showing the listed state instead of waiting needs the loan's id in the ghost; without it, a second
   loan revives the change, as above.
+- **Regression,** by a model tester of the fix. Two searches each kept a changed loan that the other waited for, until their pins expired. A
+  waiting search now requests that root, which recalls the loan by age (`searches_wait_for_each_others_loans`).
 - **Test.** `fixed/handlers/search_misses_loan_of_other_partition`, also with `--move` for a teleport and a deletion.
 - **Cost.** With several shards, the first search after an arrival, a message or a query takes a further round trip, with a commit in
   each shard. A search near a changed object waits for as long as its loan can't return. One shard pays nothing.

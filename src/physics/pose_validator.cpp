@@ -237,8 +237,8 @@ bool can_gain_height(const LocalGeometry& geometry, Vector3 start, Vector3 end, 
   const double length_m = to_meters(get_distance(start, {end.x, end.y, start.z}));
   const int sample_count = static_cast<int>(length_m / sample_distance_m) + 1;
   std::vector<Apex> apexes{{start.z, 0}};
-  const auto add_jump = [&](std::int32_t ground_height, double distance_m) {
-    const std::int32_t height = ground_height + to_quanta(get_apex_height_m(jump_speed_mps));
+  const auto add_jump = [&](std::int32_t launch_height, double distance_m) {
+    const std::int32_t height = launch_height + to_quanta(get_apex_height_m(jump_speed_mps));
     std::erase_if(apexes, [&](const Apex& apex) { return apex.height <= height; });
     apexes.push_back({height, distance_m + speed_mps * jump_speed_mps / gravity_mps2});
   };
@@ -253,12 +253,23 @@ bool can_gain_height(const LocalGeometry& geometry, Vector3 start, Vector3 end, 
     return static_cast<std::int32_t>(height);
   };
   if (find_walkable_support(geometry, start) || geometry.is_wedged(start)) add_jump(start.z, 0);
+  std::int32_t ground_height = start.z;
   for (int index = 0; index < sample_count; ++index) {
     const double fraction = static_cast<double>(index) / sample_count;
-    Vector3 position = level::interpolate_position(start, end, fraction);
-    position.z = get_max_height(fraction * length_m);
-    const std::optional<Ground> ground = geometry.find_ground(position, max_ground_depth);
-    if (ground && ground->is_walkable) add_jump(ground->height, fraction * length_m);
+    const Vector3 position = level::interpolate_position(start, end, fraction);
+    const std::int32_t max_height = get_max_height(fraction * length_m);
+    std::optional<Ground> ground =
+        geometry.find_ground({position.x, position.y, max_height}, max_ground_depth);
+    // That ray misses a seam or an edge that carries a body.
+    if (!ground || !ground->is_walkable || ground->height < ground_height - step_height) {
+      const std::optional<Ground> support =
+          geometry.find_support({position.x, position.y, std::min(ground_height, max_height)},
+                                step_height, support_radius);
+      if (support && support->is_walkable) ground = support;
+    }
+    if (!ground || !ground->is_walkable) continue;
+    ground_height = ground->height;
+    add_jump(ground_height, fraction * length_m);
   }
   return end.z <= get_max_height(length_m) + step_height;
 }

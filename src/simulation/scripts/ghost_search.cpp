@@ -73,19 +73,23 @@ bool needs_restore(const GhostSearch& request, MessageId loan, const Object& roo
 
 }  // namespace
 
-bool GhostSearch::prepare_feeds(SessionContext& context, PartitionWriter& writer) const {
+bool GhostSearch::prepare_feeds(SessionContext& context, PartitionWriter& writer) {
   const Instant now = context.environment.get_time();
   Instant min_time = arrival_time;
   bool is_ready = true;
+  awaited_root = {};
   if (arrival_time != Instant::min() && !context.definition.districts().empty()) {
     const std::optional<Instant> restore_time =
         context.ghost_feed.get_changed_loans().request_restore_time(
             arrival_time,
             [&](MessageId loan, const Object& root) {
-              return needs_restore(*this, loan, root, context, writer);
+              if (!needs_restore(*this, loan, root, context, writer)) return false;
+              awaited_root = root.id;
+              return true;
             },
             now);
     is_ready = restore_time.has_value();
+    if (is_ready) awaited_root = {};
     min_time = restore_time.value_or(Instant::min());
   }
   for (const auto& [id, change] : writer.get_loan_changes().get_changes()) {

@@ -334,7 +334,7 @@ bool ScriptJob::is_answered() {
     return submitted_query_ == nullptr || submitted_query_->is_answered() ||
            context_.scripts.get_definition_version() > request->definition_version;
   }
-  if (const auto* request = std::get_if<GhostSearch>(&request_))
+  if (auto* request = std::get_if<GhostSearch>(&request_))
     return request->prepare_feeds(context_, writer_);
   const ObjectId target = std::get<ObjectId>(request_);
   return reply_statuses_.contains(target) ||
@@ -344,8 +344,11 @@ bool ScriptJob::is_answered() {
 }
 
 void ScriptJob::send_request() {
-  const auto* target = std::get_if<ObjectId>(&request_);
-  if (target == nullptr) return;
+  // A search requests a changed root only to recall its loan. That loan's borrower may wait for one
+  // of this job's, and the age of the requests then decides.
+  const auto* search = std::get_if<GhostSearch>(&request_);
+  const auto* target = search != nullptr ? &search->awaited_root : std::get_if<ObjectId>(&request_);
+  if (target == nullptr || (search != nullptr && *target == ObjectId{})) return;
   request_time_ = poll_time_ - poll_interval + context_.scale_request_interval(poll_interval);
   proto::ToReplica message;
   proto::TargetRequest& request = *message.mutable_target_request();
