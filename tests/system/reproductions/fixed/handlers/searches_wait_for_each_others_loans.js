@@ -15,7 +15,6 @@ nimbara.define_action("create", function() return nimbara.create_object("car", {
 nimbara.define_action("paint", function(_, car) car.fields.paint_count = car.fields.paint_count + 1 end)
 nimbara.define_action("search", function(_, car)
   local paint_count = car.fields.paint_count
-${hasLoad ? "  car.fields.paint_count = paint_count + 1" : ""}
   nimbara.list_online_players()
   return paint_count + #nimbara.find_nearby(${IS_CONTROL ? "{x = 1950, y = 1500}" : "GARAGE"}, 20, {type = "car"})
 end)`,
