@@ -9,3 +9,7 @@
 - **Cost.** Another player's action with the user in its arguments loses them, as one with the user as its target does.
 - **Incomplete at first.** A tester of that fix rebuilt the history, which sent such entries to a webhook before the scan had run. One function now
   checks each new entry too (`fixed/erasure/rebuild_sends_erased_arguments_to_webhook.js`).
+- **A ninth object** was in no list, as that tester showed. The list now has the 8 lowest distinct ids, which puts characters before the items that
+  nodes create, and truncated arguments with more objects keep no text (`fixed/erasure/erasure_misses_ninth_object.js`).
+- **Still open.** Beside 8 lower ids, the payloads of such an entry stay (`open/console/erasure_misses_ninth_character.js`). A complete list would let any
+  player copy kilobytes into each event of an action. One list for each transaction needs another table, and was not tried for lack of time.

@@ -5,6 +5,7 @@
 #include <charconv>
 #include <nlohmann/json.hpp>
 #include <ranges>
+#include <set>
 
 #include "operations/history/database/entry.h"
 #include "protocol/game.pb.h"
@@ -84,8 +85,10 @@ std::string convert_action(const std::string& bytes, std::size_t max_byte_count)
       summary["script"]["arguments"] = std::move(arguments);
       return format_json(summary);
     }
-    // An erasure finds the entry by them.
-    for (const ObjectId id : object_ids | std::views::take(max_listed_object_count))
+    // An erasure finds the entry by them, so the text stays only beside a complete list.
+    const std::set<ObjectId> ids(object_ids.begin(), object_ids.end());
+    if (ids.size() > max_listed_object_count) text.clear();
+    for (const ObjectId id : ids | std::views::take(max_listed_object_count))
       summary["script"]["objects"].push_back({{"object", std::to_string(to_number(id))}});
   } else {
     google::protobuf::util::JsonPrintOptions options;
