@@ -12,6 +12,13 @@
 **Regression.** The first fix skipped the history's checkpoint if any replica had an earlier record. A tester of that fix showed that a long-stopped
 follower has such records, but not the later ones. Nothing is skipped now (`stopped_follower_hides_history_checkpoint.js`).
 
+That tester found two more faults of the merged logs:
+
+- A stopped follower had a payment's sending, and no replica had the later import that showed its consumption, so the repair paid twice. Ranges before
+  a hole now count only if the merged log has every lost sending that the shard has imported (`partial_records_duplicate_payment.js`).
+- After any later leader, a stopped replica's whole last term was ignored. Only the 64 entries before the next leader's first record are now. Its unsaved
+  records can start earlier only after over 64 consecutive entries of Raft itself (`leader_change_hides_replica_records.js`).
+
 **Cost.** Two more replays of each replica's log after a gap, and of a whole archive if that is needed.
 
 **Still open,** without an archive. A running console moves its checkpoint on. Once every state from before a lost import is gone, no file has

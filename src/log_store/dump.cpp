@@ -44,7 +44,9 @@ class DumpReplay {
     checkpoint_indexes_.erase(0);  // It holds only the initial membership.
   }
 
-  Authority replay_log(std::uint64_t replica_id, Authority initial_state) && {
+  Authority replay_log(std::uint64_t replica_id, Authority initial_state,
+                       GapObserver observe_gap) && {
+    observe_gap_ = std::move(observe_gap);
     authority_ = std::move(initial_state);
     storage::SegmentReader reader(file_system_, directories_, replica_id);
     storage::LogContents contents = reader.scan_log();
@@ -156,7 +158,10 @@ class DumpReplay {
     *entry.mutable_checkpoint() = parse_shard_state(checkpoint.state, checkpoint.position.index);
     if (authority_.get_metadata().index < checkpoint.position.index) {
       fill_gap(entry.checkpoint());
-      if (authority_.get_metadata().index < checkpoint.position.index) last_record_bytes_.clear();
+      if (authority_.get_metadata().index < checkpoint.position.index) {
+        last_record_bytes_.clear();
+        if (observe_gap_) observe_gap_(authority_.get_metadata().index, checkpoint.position.index);
+      }
       authority_ = Authority(entry.checkpoint());
     }
     try {
@@ -179,6 +184,7 @@ class DumpReplay {
   bool expands_slices_;
   const EntryVisitor& visit_entry_;
   const RecordObserver& observe_record_;
+  GapObserver observe_gap_;
   std::set<std::uint64_t> checkpoint_indexes_;  // Not visited yet.
   std::string checkpoint_bytes_;
   Authority authority_;
@@ -190,8 +196,8 @@ class DumpReplay {
 
 Authority replay_directory(storage::FileSystem& file_system, const DumpSource& source,
                            bool expands_slices, const EntryVisitor& visit_entry,
-                           const RecordObserver& observe_record = {},
-                           Authority initial_state = {}) {
+                           const RecordObserver& observe_record = {}, Authority initial_state = {},
+                           const GapObserver& observe_gap = {}) {
   const storage::DataDirectory directory(file_system,
                                          {source.data_directory, source.archive_directory});
   if (!directory.has_replica_files()) {
@@ -200,7 +206,7 @@ Authority replay_directory(storage::FileSystem& file_system, const DumpSource& s
   const std::uint64_t replica_id = directory.read_identity().replica_id;
   return DumpReplay(file_system, directory.get_history_directories(replica_id),
                     source.archive_directory, expands_slices, visit_entry, observe_record)
-      .replay_log(replica_id, std::move(initial_state));
+      .replay_log(replica_id, std::move(initial_state), observe_gap);
 }
 
 void require_written(bool is_written) {
@@ -230,12 +236,13 @@ void read_dump(storage::FileSystem& file_system, const DumpSource& source,
 }
 
 ReplayedLog replay_stored_log(storage::FileSystem& file_system, const DumpSource& source,
-                              const RecordObserver& observe_record, Authority initial_state) {
+                              const RecordObserver& observe_record, Authority initial_state,
+                              const GapObserver& observe_gap) {
   ReplayedLog log;
   log.authority = replay_directory(
       file_system, source, /*expands_slices=*/false,
       [&](const proto::DumpEntry& entry) { log.last_term = Term{entry.term()}; }, observe_record,
-      std::move(initial_state));
+      std::move(initial_state), observe_gap);
   return log;
 }
 

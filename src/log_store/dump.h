@@ -39,12 +39,16 @@ struct ReplayedLog {
 using RecordObserver =
     std::function<void(const ShardMetadata&, const proto::Record&, const ApplyResult&)>;
 
+// Gets the index of the replayed state, and that of the checkpoint which follows missing entries.
+using GapObserver = std::function<void(LogIndex, LogIndex)>;
+
 // Returns the state after the last element of read_dump, and throws like it. The replay starts
 // after `initial_state`, which must be a state of this log, and may precede its checkpoints.
 [[nodiscard]] ReplayedLog replay_stored_log(storage::FileSystem& file_system,
                                             const DumpSource& source,
                                             const RecordObserver& observe_record = {},
-                                            Authority initial_state = {});
+                                            Authority initial_state = {},
+                                            const GapObserver& observe_gap = {});
 
 // Writes the elements of read_dump. Also throws std::runtime_error if `output` fails.
 void write_dump(storage::FileSystem& file_system, const DumpSource& source, DumpFormat format,

@@ -32,6 +32,22 @@ void TransferLog::add_record(const ShardMetadata& metadata, const proto::Record&
     received[source].messages.try_emplace(forwarded.sequence(), forwarded);
 }
 
+void TransferLog::add_log(TransferLog other) {
+  for (auto [routes, other_routes] :
+       {std::pair(&sent, &other.sent), {&received, &other.received}}) {
+    for (auto& [shard, other_route] : *other_routes) {
+      Route& route = (*routes)[shard];
+      route.groups.merge(other_route.groups);
+      route.messages.merge(other_route.messages);
+      route.group_indexes.merge(other_route.group_indexes);
+      route.message_indexes.merge(other_route.message_indexes);
+      route.imported_sequences.merge(other_route.imported_sequences);
+    }
+  }
+  deleted_ids.insert(other.deleted_ids.begin(), other.deleted_ids.end());
+  deleted_own_ids.insert(other.deleted_own_ids.begin(), other.deleted_own_ids.end());
+}
+
 void TransferLog::add_outbox(const TransferState& transfers) {
   for (const auto& [key, group] : transfers.sealed_groups)
     sent[key.destination].groups.try_emplace(group->sequence(), *group);

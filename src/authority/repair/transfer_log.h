@@ -25,6 +25,8 @@ struct TransferLog {
   void add_record(const ShardMetadata& metadata, const proto::Record& record,
                   const ApplyResult& result);
   void add_outbox(const TransferState& transfers);
+  // `other` has further records of the same log.
+  void add_log(TransferLog other);
 
   std::map<ShardId, Route> sent;           // By destination.
   std::map<ShardId, Route> received;       // By source. An import may have skipped some of them.

@@ -58,15 +58,22 @@ std::optional<StoppedReplica> read_replica(storage::FileSystem& file_system,
 
 using LeaderStarts = decltype(ShardMetadata::leader_starts);
 
-// Returns an index up to which the log with `starts` has the records of `selected`. The end of an
-// earlier leadership may be unsaved, so it does not count.
+// Returns an index up to which the log with `starts` has the records of `selected`.
 LogIndex find_common_index(const ShardMetadata& selected, const LeaderStarts& starts) {
+  // Unsaved records differ from `selected` only where later leaders have put their entries. Those
+  // before a leader's first record are Raft's own, about one for each election.
+  constexpr std::uint64_t max_raft_entry_count = 64;
   LogIndex last_index = selected.index;
   for (const auto& start : starts | std::views::reverse) {
     if (start.first == LogIndex{}) break;
     const auto common = selected.leader_starts.find(start.first);
-    if (common != selected.leader_starts.end() && *common == start)
-      return std::next(common) == selected.leader_starts.end() ? last_index : start.first;
+    if (common != selected.leader_starts.end() && *common == start) {
+      if (std::next(common) == selected.leader_starts.end()) return last_index;
+      const std::uint64_t next_index = to_number(std::next(common)->first);
+      return std::min(
+          last_index,
+          std::max(start.first, LogIndex{next_index - std::min(next_index, max_raft_entry_count)}));
+    }
     last_index = std::min(last_index, LogIndex{to_number(start.first) - 1});
   }
   return {};
@@ -110,6 +117,57 @@ bool has_unmatched_entry(const ShardMetadata& metadata, std::span<const Authorit
          });
 }
 
+// The transfers of the records after base_index, up to last_index.
+struct LogRange {
+  TransferLog log;
+  LogIndex base_index{};
+  LogIndex last_index{};
+};
+
+// Returns whether `log` has each entry that `shard` has imported, and its source has not sent.
+bool has_lost_sendings(const TransferLog& log, ShardId shard,
+                       std::span<const AuthoritySnapshot> states) {
+  const auto has_range = [](const auto& entries, std::uint64_t last_sent,
+                            std::uint64_t last_imported) {
+    return last_imported <= last_sent ||
+           std::cmp_equal(
+               std::distance(entries.upper_bound(last_sent), entries.upper_bound(last_imported)),
+               last_imported - last_sent);
+  };
+  return std::ranges::all_of(states, [&](const AuthoritySnapshot& state) {
+    const ShardId source{state.metadata.definition->shard()};
+    const auto& outbox = state.metadata.transfers.get_sequences(shard);
+    const auto& inbox = states[to_number(shard)].metadata.transfers.get_sequences(source);
+    const TransferLog::Route empty_route;
+    const TransferLog::Route& route =
+        log.received.contains(source) ? log.received.at(source) : empty_route;
+    return has_range(route.messages, outbox.last_forwarded(), inbox.last_imported()) &&
+           has_range(route.groups, outbox.last_sealed_group(), inbox.last_imported_group()) &&
+           std::ranges::all_of(inbox.later_imported_groups(), [&](std::uint64_t sequence) {
+             return sequence <= outbox.last_sealed_group() || route.groups.contains(sequence);
+           });
+  });
+}
+
+// The repair delivers a sent entry again unless a later import shows that it was consumed. So the
+// ranges before a hole count only if no such import can be in the hole.
+TransferLog merge_ranges(std::span<const LogRange> ranges, ShardId shard,
+                         std::span<const AuthoritySnapshot> states) {
+  TransferLog log;
+  for (const LogRange& range : ranges) log.add_log(range.log);
+  if (has_lost_sendings(log, shard, states)) return log;
+  log = {};
+  std::multimap<LogIndex, const LogRange*, std::greater<>> latest_ranges;
+  for (const LogRange& range : ranges) latest_ranges.emplace(range.last_index, &range);
+  LogIndex base_index = states[to_number(shard)].metadata.index;
+  for (const auto& [last_index, range] : latest_ranges) {
+    if (last_index < base_index) break;
+    log.add_log(range->log);
+    base_index = std::min(base_index, range->base_index);
+  }
+  return log;
+}
+
 // The selected replica may have started from a snapshot, or have trimmed more than the others.
 class TransferReader {
  public:
@@ -121,14 +179,21 @@ class TransferReader {
         check_interruption_(check_interruption) {}
 
   std::vector<TransferLog> read_logs() && {
-    for (std::uint32_t shard = 0; shard < logs_.size(); ++shard) read_replicas(shard);
-    for (std::uint32_t shard = 0; shard < logs_.size(); ++shard) {
+    for (std::uint32_t shard = 0; shard < ranges_.size(); ++shard) read_replicas(shard);
+    for (std::uint32_t shard = 0; shard < ranges_.size(); ++shard) {
       for (const LogPrefix& prefix : shards_.logs[shard]) read_archive(shard, prefix);
     }
-    return std::move(logs_);
+    return merge_logs();
   }
 
  private:
+  [[nodiscard]] std::vector<TransferLog> merge_logs() const {
+    std::vector<TransferLog> logs(ranges_.size());
+    for (std::uint32_t shard = 0; shard < logs.size(); ++shard)
+      logs[shard] = merge_ranges(ranges_[shard], ShardId{shard}, shards_.states);
+    return logs;
+  }
+
   void read_replicas(std::uint32_t shard) {
     const std::vector<LogPrefix>& prefixes = shards_.logs[shard];
     const storage::Path file =
@@ -151,33 +216,42 @@ class TransferReader {
     if (!std::filesystem::is_directory(directory)) return;
     GoodsLedger ledger;
     std::vector<std::string> missing_routes;
-    if (TransferRepair(shards_.states, logs_).add_unmatched_entries(ledger, missing_routes)) return;
+    if (TransferRepair(shards_.states, merge_logs()).add_unmatched_entries(ledger, missing_routes))
+      return;
     if (check_interruption_) check_interruption_();
     try {
       add_records(shard, prefix, directory, {});
     } catch (const std::runtime_error& error) {
-      spdlog::warn("the repair does not use the rest of {}: {}", directory.string(), error.what());
+      spdlog::warn("the repair does not use {}: {}", directory.string(), error.what());
     }
   }
 
   void add_records(std::uint32_t shard, const LogPrefix& prefix,
                    const storage::Path& archive_directory, Authority initial_state) {
     const auto lock = storage::DataDirectory(file_system_, {prefix.directory}).acquire_lock();
+    std::vector<LogRange> ranges{{.base_index = initial_state.get_metadata().index}};
     const auto add_record = [&](const ShardMetadata& metadata, const auto&... arguments) {
       if (metadata.index <= prefix.last_index &&
           (archive_directory.empty() || has_unmatched_entry(metadata, shards_.states))) {
-        logs_[shard].add_record(metadata, arguments...);
+        ranges.back().log.add_record(metadata, arguments...);
       }
     };
-    std::ignore = replay_stored_log(file_system_, {prefix.directory, archive_directory}, add_record,
-                                    std::move(initial_state));
+    const auto end_range = [&](LogIndex last_index, LogIndex next_base_index) {
+      ranges.back().last_index = std::min(last_index, prefix.last_index);
+      ranges.push_back({.base_index = next_base_index});
+    };
+    const ReplayedLog log = replay_stored_log(file_system_, {prefix.directory, archive_directory},
+                                              add_record, std::move(initial_state), end_range);
+    ranges.back().last_index = std::min(log.authority.get_metadata().index, prefix.last_index);
+    std::ranges::move(ranges, std::back_inserter(ranges_[shard]));
   }
 
   storage::FileSystem& file_system_;
   const StoppedShards& shards_;
   const storage::Path& root_;
   const InterruptionCheck& check_interruption_;
-  std::vector<TransferLog> logs_ = std::vector<TransferLog>(shards_.states.size());
+  std::vector<std::vector<LogRange>> ranges_ =
+      std::vector<std::vector<LogRange>>(shards_.states.size());  // By shard.
 };
 
 }  // namespace
