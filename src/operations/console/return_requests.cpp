@@ -26,13 +26,32 @@ history::Database open_current_history(const history::HistoryService& service, I
   }
 }
 
+// A trace that leads into a stopped district may continue in its unread records.
+std::optional<history::ObjectState> find_current_object(const Backend& backend, ObjectId id) {
+  auto state = backend.history.find_object(id);
+  if (!state) return state;
+  const proto::Object& root = state->holders.empty() ? state->object : state->holders.back();
+  root.data().borrower() == 0 ? backend.city.require_current_shard(state->shard)
+                              : backend.city.require_current_state();
+  return state;
+}
+
+// A receipt is saved in its receiver's shard, and its message may wait for any stopped one.
+void require_current_receipts(const Backend& backend, ObjectId receiver) {
+  std::ignore = find_current_object(backend, receiver);
+  bool has_message = false;
+  backend.history.read_present_state([&](const history::CityState& state) {
+    state.visit_messages([&](const proto::Message& message) {
+      has_message |= ObjectId{message.target()} == receiver;
+    });
+  });
+  if (has_message) backend.city.require_current_state();
+}
+
 ReturnInputs make_inputs(const Backend& backend, const ApiRequest& request) {
   const auto find_object = [&backend,
                             has_transfer = request.arguments.contains("transfer")](ObjectId id) {
-    auto state = backend.history.find_object(id);
-    // A trace that leads into a stopped district may continue in its unread records.
-    if (state && has_transfer) backend.city.require_current_shard(state->shard);
-    return state;
+    return has_transfer ? find_current_object(backend, id) : backend.history.find_object(id);
   };
   return {find_object,
           [&backend, deadline = request.deadline] {
@@ -46,7 +65,7 @@ std::optional<Integer> find_integer(const json& arguments, const char* name) {
   return arguments.contains(name) ? std::optional(arguments[name].get<Integer>()) : std::nullopt;
 }
 
-ReturnRequest read_request(const Backend& backend, const json& arguments) {
+ReturnRequest read_request(const Backend& backend, const json& arguments, Instant deadline) {
   ReturnRequest request{.recipient = resolve_character(backend, arguments),
                         .transfer = find_integer<std::uint64_t>(arguments, "transfer"),
                         .as_of_sequence = find_integer<std::uint64_t>(arguments, "as_of_sequence"),
@@ -54,7 +73,14 @@ ReturnRequest read_request(const Backend& backend, const json& arguments) {
                         .amount = find_integer<std::int64_t>(arguments, "amount"),
                         .has_contents = arguments.value("with_contents", true)};
   if (arguments.contains("digest")) request.digest = arguments["digest"].get<std::string>();
-  if (request.transfer) backend.city.require_current_history();
+  if (request.transfer) {
+    backend.city.require_current_history();
+    require_current_receipts(backend, request.recipient);
+    history::Database database = open_current_history(backend.history, deadline);
+    require_current_receipts(
+        backend,
+        read_returnable_transfer(database, *request.transfer, request.recipient).source_root.id);
+  }
   try {
     if (arguments.contains("from")) request.from = backend.city.get_object(arguments["from"]);
     if (arguments.contains("item")) request.item = backend.city.get_object(arguments["item"]);
@@ -72,7 +98,8 @@ ReturnPreview read_preview(const Backend& backend, const ApiRequest& request) {
     arguments.erase("from");
     arguments.erase("item");
   }
-  return preview_return(make_inputs(backend, request), read_request(backend, arguments));
+  return preview_return(make_inputs(backend, request),
+                        read_request(backend, arguments, request.deadline));
 }
 
 // A transfer from before a restore may name a shard that the city no longer has.
@@ -100,8 +127,8 @@ HttpResponse show_trace(Backend& backend, const ApiRequest& request) {
 void plan_requested_return(Backend& backend, const ApiRequest& request, Operation& operation) {
   // In this order, a return that ends meanwhile is in the list or in the history.
   const std::vector<Operation> pending = backend.operations.list_pending();
-  plan_return(make_inputs(backend, request), read_request(backend, request.arguments), pending,
-              operation);
+  plan_return(make_inputs(backend, request),
+              read_request(backend, request.arguments, request.deadline), pending, operation);
   set_transfer_term(backend, *operation.action.mutable_staff()->mutable_restore());
 }
 
