@@ -15,3 +15,6 @@
 - **A queued login** kept its entry if another gateway sent the cancellation, as an independent model tester showed. Shard 0 compared only the
   connections. The cancellation now has the arrival of the client's queue proof, which identifies the entry. Test:
   `cancel_after_gateway_failure_keeps_queue_entry.js`.
+  At first every cancellation had the arrival, and a model tester showed that one then erased the entry of the character's second device, which
+  shares it. Only a connection whose proof is not checked yet sends it now (`cancellation_erases_other_devices_entry.js`). If such a
+  cancellation meets a second device, that one regains its position at its next refresh.

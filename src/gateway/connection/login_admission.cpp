@@ -112,8 +112,8 @@ void LoginAdmission::send_cancellation(GatewayContext& context,
   proto::AccountRequest request;
   request.set_account(account_);
   request.mutable_admission()->set_character(to_number(get_request_character()));
-  request.mutable_admission()->set_arrival(unchecked_proof_ ? unchecked_proof_->arrival()
-                                                            : queue_entry_.arrival());
+  // The entry still names the former gateway. Otherwise the arrival could be another device's too.
+  if (unchecked_proof_) request.mutable_admission()->set_arrival(unchecked_proof_->arrival());
   request.mutable_admission()->set_is_cancelled(true);
   send_account_request(context, channel, std::move(request));
 }
