@@ -7,7 +7,8 @@
   weapon that an import or an action has made, or an attack. With such a weapon alone, the first shot into a partition
   without one still missed, as a directed test showed. So every partition now records its player characters, which costs a
   keyframe per turn; that was not measured.
-- **Still open.** Such a first shot does not rewind a character across a handoff, nor an NPC across a turn.
+- **Still open.** Such a first shot does not rewind a character across a handoff, nor an NPC across a turn. Neither the option below nor
+  announcing the first such weapon to every node was built.
 - **Rejected.** Recording everything in every world would cost each turn of an NPC a keyframe, and each player's handoff a
   transaction.
 - **Tests.** `CombatTest.WeaponWithoutATypeRewindsItsTarget`,
