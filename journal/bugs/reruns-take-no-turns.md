@@ -15,5 +15,14 @@
   preemption has raised.
 - **Tests.** `ActionBurstTest`, whose six cases failed before. On the real programs at a load of 2.5 per CPU, the bystander waited 3.0 to 5.9 s in four runs. In the two that
   were traced, it waited at most 1.35 s in the node, and a control without the query had 3.2 s in the client.
-- **Cost.** During a backlog, an action needs one turn for each run. A costly handler may lose a fetched object while it waits for that turn, and fetches it again.
-  A job's 20 s include its waits for turns, as before. A burst that takes over 1.25 s to arrive still counts as a growing backlog.
+- **Cost.** During a backlog, a rerun waits behind the other reruns. A job's 20 s include that wait, as before. A burst that takes over 1.25 s to arrive still counts as a
+  growing backlog.
+
+## Regression: costly first runs were wasted
+
+- **Found by** an independent model tester of the fix.
+- **Symptom.** 300 players sent one action that computes and then queries, and 298 were refused. In a sustained overload of such actions, the simulated node finished 19 of the 150 that it could.
+- **Cause.** Reruns queued behind all first runs. Nothing completed during the first round, so one action of a bystander counted as growth. In an overload, first runs
+  started just before their 2.5 s, and their reruns were refused.
+- **Fix.** Reruns have a queue of their own, ahead of the first runs but behind the actions that skip. A started action is refused after 3 s instead of 2.5 s.
+- **Tests.** `ActionBurstTest.BurstWithCostlyFirstRunsIsServedWhole` and `OverloadWithCostlyFirstRunsStillFinishesActions`, which failed before.

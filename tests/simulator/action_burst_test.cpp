@@ -9,12 +9,13 @@ namespace {
 
 using script::make_script_action;
 
-// "work" and "look_up_and_work" take about 900,000 instructions, and a lookup 10,000 of them.
+// `work` takes about 900,000 instructions, and a lookup 10,000.
 constexpr auto source = R"(
   local function work() for _ = 1, 900000 do end end
   nimbara.define_action('nothing', function() end)
   nimbara.define_action('work', work)
   nimbara.define_action('look_up', function() nimbara.find_by_key('absent') end)
+  nimbara.define_action('work_and_look_up', function() work() nimbara.find_by_key('absent') end)
   nimbara.define_action('look_up_and_work', function() nimbara.find_by_key('absent') work() end))";
 
 class ActionBurstTest : public testing::Test {
@@ -72,6 +73,20 @@ TEST_F(ActionBurstTest, BystanderSkipsAnsweredLookups) {
 TEST_F(ActionBurstTest, BystandersRerunSkipsAnsweredLookups) {
   start_city(100, 100ms);
   EXPECT_LT(measure_bystander_wait("look_up_and_work", "look_up"), 5s);
+}
+
+TEST_F(ActionBurstTest, BurstWithCostlyFirstRunsIsServedWhole) {
+  start_city(100, 50ms);
+  EXPECT_LT(measure_bystander_wait("work_and_look_up", "nothing"), 5s);
+}
+
+// The node can finish 150 of the 450 actions, and must not spend its time on first runs alone.
+TEST_F(ActionBurstTest, OverloadWithCostlyFirstRunsStillFinishesActions) {
+  start_city(60, 50ms);
+  OpenLoopLoad load(*city_, make_script_action("work_and_look_up"));
+  OpenLoopLoad::Report report = load.run_load(15s, /*interval=*/2s);
+  EXPECT_LE(report.longest_wait_s, 5);
+  EXPECT_GT(report.result_counts[proto::RESULT_OK], 120);
 }
 
 TEST_F(ActionBurstTest, PrivilegedBystanderSkipsTheQueue) {

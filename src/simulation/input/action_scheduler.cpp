@@ -71,9 +71,13 @@ void ActionScheduler::record_refusal(Duration duration) {
   if (is_growing()) shedding_end_time_ = poll_time_ + 2 * input_timing.max_queue_delay;
 }
 
-bool ActionScheduler::admit_actor(ObjectId actor) {
+bool ActionScheduler::admit_actor(ObjectId actor, bool is_rerun) {
   if (!is_budget_spent() && (!has_deferred_actors() || can_continue_turn(actor))) return true;
   if (!deferred_id_set_.insert(actor).second) return false;
+  if (is_rerun) {
+    rerun_ids_.push_back(actor);
+    return false;
+  }
   is_turn_interrupted_ |= can_continue_turn(actor);
   can_continue_turn(actor) ? deferred_ids_.push_front(actor) : deferred_ids_.push_back(actor);
   return false;
@@ -82,9 +86,10 @@ bool ActionScheduler::admit_actor(ObjectId actor) {
 std::optional<ObjectId> ActionScheduler::take_deferred_actor() {
   if (!is_turn_interrupted_) turn_ = {};
   if (is_budget_spent() || !has_deferred_actors()) return std::nullopt;
-  is_turn_interrupted_ = false;
-  turn_.actor = deferred_ids_.front();
-  deferred_ids_.pop_front();
+  std::deque<ObjectId>& queue =
+      std::exchange(is_turn_interrupted_, false) || rerun_ids_.empty() ? deferred_ids_ : rerun_ids_;
+  turn_.actor = queue.front();
+  queue.pop_front();
   const bool was_deferred = deferred_id_set_.erase(turn_.actor) == 1;
   NIMBARA_CHECK(was_deferred, "actor {} has two turns in one round", to_number(turn_.actor));
   return turn_.actor;
@@ -116,7 +121,7 @@ ActionScheduler::Decision ActionScheduler::decide_late_action(const LateAction& 
   }
   const Duration demand =
       (run_count + action.arrival_count + 1) * estimate_duration(action.actor, action.type_hash);
-  if (demand * (std::ssize(deferred_ids_) + 1) < action.period) return Decision::run;
+  if (demand * (std::ssize(deferred_id_set_) + 1) < action.period) return Decision::run;
   const bool is_sustained = is_growing() || poll_time_ < shedding_end_time_;
   const bool is_above_share = (run_count > 0 && action.arrival_count > run_count + 1) ||
                               (is_sustained && action.arrival_count >= run_count);
@@ -127,7 +132,9 @@ std::vector<ObjectId> ActionScheduler::collect_actors_to_examine() {
   if (get_backlog_duration() < input_timing.dilation_queue_delay || poll_time_ < examination_time_)
     return {};
   examination_time_ = poll_time_ + examination_interval;
-  return {deferred_ids_.begin(), deferred_ids_.end()};
+  std::vector<ObjectId> actors(rerun_ids_.begin(), rerun_ids_.end());
+  actors.insert(actors.end(), deferred_ids_.begin(), deferred_ids_.end());
+  return actors;
 }
 
 // The actor's next action is expected to take as long as its latest one.

@@ -41,10 +41,11 @@ class ActionScheduler {
   // Defers all actors until the next poll.
   void spend_budget() { spent_time_ = time_budget; }
   [[nodiscard]] bool is_budget_spent() const { return spent_time_ >= time_budget; }
-  [[nodiscard]] bool has_deferred_actors() const { return !deferred_ids_.empty(); }
+  [[nodiscard]] bool has_deferred_actors() const { return !deferred_id_set_.empty(); }
 
-  // Returns false, and defers `actor`, unless its next action may start now.
-  [[nodiscard]] bool admit_actor(ObjectId actor);
+  // Returns false, and defers `actor`, unless its next action may run now. Reruns precede first
+  // runs, since they hold objects and answers, and their earlier runs would otherwise be wasted.
+  [[nodiscard]] bool admit_actor(ObjectId actor, bool is_rerun);
   // Returns the next deferred actor, unless the budget is spent. It may have left the partition.
   [[nodiscard]] std::optional<ObjectId> take_deferred_actor();
 
@@ -84,7 +85,8 @@ class ActionScheduler {
   Instant idle_time_;
   Instant overload_end_time_;
   std::deque<ObjectId> deferred_ids_;
-  HashSet<ObjectId> deferred_id_set_;
+  std::deque<ObjectId> rerun_ids_;
+  HashSet<ObjectId> deferred_id_set_;  // The actors of both queues.
   Turn turn_;
   bool is_turn_interrupted_ = false;  // By the budget. Its actor is the first deferred one.
   Duration mean_run_duration_{};      // Smoothed over the first actions of the turns.

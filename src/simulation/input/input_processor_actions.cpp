@@ -248,7 +248,10 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
         waits_.contains(id) || scripts_.get_jobs().is_blocked(JobType::action, id);
     const Decision decision = is_waiting ? Decision::await_turn : decide_shedding(id, controller);
     const bool skips_turn = decision != Decision::await_turn && !scheduler_.is_budget_spent();
-    if (!is_admitted && !is_waiting && !skips_turn && !scheduler_.admit_actor(id)) return;
+    if (!is_admitted && !is_waiting && !skips_turn &&
+        !scheduler_.admit_actor(id, /*is_rerun=*/scripts_.get_actions().has_waiting_action(id))) {
+      return;
+    }
     const bool is_shed = decision == Decision::refuse;
     game::ParsedAction parsed =
         action.is_rate_limited() || is_shed
@@ -310,13 +313,15 @@ Decision InputProcessor::decide_shedding(ObjectId id, const Controller& controll
     return get_queue_delay(entry.second.action()) < period;
   });
   const bool is_clock_at_floor = step_interval_ >= context_.step_duration * max_slot_count_per_step;
-  return scheduler_.decide_late_action({.actor = id,
-                                        .type_hash = hash_action_type(id, action),
-                                        .period = period,
-                                        .arrival_count = arrival_count,
-                                        .is_refusable = !action.is_privileged() &&
-                                                        is_clock_at_floor &&
-                                                        delay >= input_timing.max_queue_delay});
+  const Duration max_delay =
+      input_timing.max_queue_delay +
+      (scripts_.get_actions().has_waiting_action(id) ? input_timing.rerun_delay : Duration{});
+  return scheduler_.decide_late_action(
+      {.actor = id,
+       .type_hash = hash_action_type(id, action),
+       .period = period,
+       .arrival_count = arrival_count,
+       .is_refusable = !action.is_privileged() && is_clock_at_floor && delay >= max_delay});
 }
 
 // Every queued action needs the character, so their timeouts run concurrently.

@@ -18,6 +18,8 @@ struct InputTiming {
   Duration dilation_queue_delay = 1'250ms;
   // At the floor, it refuses an action of this age if the actor is above its fair share.
   Duration max_queue_delay = 2'500ms;
+  // In an overload, first runs start just before that age. Their reruns have this much longer.
+  Duration rerun_delay = 500ms;
 
   // Returns the violated constraint, or an empty string.
   [[nodiscard]] constexpr std::string_view find_error() const {
@@ -26,7 +28,7 @@ struct InputTiming {
       return "prefetch_timeout must span four requests, and delay a lent player by at most 2 s";
     if (max_queue_delay < dilation_queue_delay + 1s)
       return "max_queue_delay must exceed dilation_queue_delay by two steps at the floor";
-    if (max_queue_delay > 3s)
+    if (max_queue_delay + rerun_delay > 3s)
       return "max_queue_delay must leave 2 s of an input's 5 s for its client and a slow step";
     return {};
   }
