@@ -14,6 +14,9 @@
   table entry for each object.
 - **Regression.** A tester of that fix got a recovered stack with the id of a character that lost records had registered. Only a forced recovery had
   skipped those ids, and the restore did so after the repair. It now does so before (`fixed/backup/recovered_stack_reuses_character_id.js`).
+- **Erased fields.** That tester also got recovered units with a personal field of their erased holder, from a copy that preceded the erasure. A whole
+  recovered item had it before this change too. The restore now erases each recovered item for every root that any copy of it had
+  (`fixed/erasure/recovered_stack_revives_erased_field.js`).
 
 ## Why the surplus stays
 

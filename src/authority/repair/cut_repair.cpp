@@ -175,7 +175,9 @@ RepairedCut repair_cut(std::span<const AuthoritySnapshot> shards,
   cut.states.resize(shards.size());
   std::ranges::transform(shards, cut.states.begin(), &AuthoritySnapshot::to_proto);
   const bool reads_logs = read_logs && !cut.gaps.empty();
-  TransferRepair transfers(shards, reads_logs ? read_logs() : std::vector<TransferLog>());
+  std::vector<TransferLog> logs = reads_logs ? read_logs() : std::vector<TransferLog>();
+  if (reads_logs) cut.former_roots = collect_former_roots(cut.states, logs);
+  TransferRepair transfers(shards, std::move(logs));
   GoodsLedger ledger;
   const bool checks_totals = reads_logs && transfers.add_unmatched_entries(ledger, cut.losses);
   if (checks_totals) ledger.add_states(cut.states, GoodsLedger::Source::surviving);
@@ -189,7 +191,7 @@ RepairedCut repair_cut(std::span<const AuthoritySnapshot> shards,
   transfers.debit_senders(cut.states, cut.losses);
   erase_dropped_items(cut.states, arrivals, cut.kept_effects.created_items);
   remove_executed_commands(cut.states, cut.kept_effects, imported_message_ids, cut.losses);
-  if (checks_totals) std::move(ledger).reconcile_goods(cut.states, cut.losses);
+  if (checks_totals) std::move(ledger).reconcile_goods(cut.states, cut.former_roots, cut.losses);
   if (cut.gaps.empty() && cut.losses.empty()) {
     std::ranges::transform(shards, cut.states.begin(), &AuthoritySnapshot::to_packed_proto);
   } else {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <span>
 
+#include "authority/repair/former_roots.h"
 #include "authority/repair/kept_effects.h"
 #include "authority/repair/transfer_log.h"
 #include "authority/state/authority_state.h"
@@ -15,6 +16,7 @@ struct RepairedCut {
   std::vector<std::string> gaps;          // The result of list_cut_gaps.
   std::vector<std::string> losses;        // The changes that may lose or duplicate goods.
   KeptEffects kept_effects;
+  FormerRoots former_roots;  // Empty without a gap. A new stack has those of its source.
 };
 
 // Afterwards each id and each key exists at most once, every lent group has its loan, and every

@@ -118,7 +118,7 @@ void GoodsLedger::withhold_merged_units(std::span<proto::ShardState> states,
   }
 }
 
-void GoodsLedger::recover_missing_goods(proto::ShardState& state,
+void GoodsLedger::recover_missing_goods(proto::ShardState& state, FormerRoots& former_roots,
                                         std::vector<std::string>& repairs) {
   while (money_surplus_ < 0) {
     const auto amount = static_cast<std::int64_t>(std::min<Amount>(-money_surplus_, INT64_MAX));
@@ -136,6 +136,9 @@ void GoodsLedger::recover_missing_goods(proto::ShardState& state,
     if (count == 0) continue;
     proto::Message& message = add_undeliverable_message(state);
     *message.add_items() = make_split_stack(stack, allocate_log_id(state), count);
+    const auto [first, end] = former_roots.equal_range(id);
+    for (const auto& [source, root] : FormerRoots(first, end))
+      former_roots.emplace(message.items(0).id(), root);
     surplus += count;
     repairs.push_back(
         fmt::format("a recovery account gets {} units of '{}' that lost records have moved from "
@@ -144,7 +147,7 @@ void GoodsLedger::recover_missing_goods(proto::ShardState& state,
   }
 }
 
-void GoodsLedger::reconcile_goods(std::span<proto::ShardState> states,
+void GoodsLedger::reconcile_goods(std::span<proto::ShardState> states, FormerRoots& former_roots,
                                   std::vector<std::string>& repairs) && {
   // A forced recovery of release 0.4.0 may have left duplicates, whose removal is no loss.
   if (std::ranges::any_of(tallies_,
@@ -156,7 +159,7 @@ void GoodsLedger::reconcile_goods(std::span<proto::ShardState> states,
   add_states(states, Source::repaired);
   for (const auto& [id, tally] : tallies_) unit_surpluses_[tally.type_name] += tally.unit_surplus;
   withhold_merged_units(states, repairs);
-  recover_missing_goods(states.front(), repairs);
+  recover_missing_goods(states.front(), former_roots, repairs);
   const auto report_surplus = [&](Amount surplus, const std::string& goods) {
     if (surplus <= 0) return;
     repairs.push_back(

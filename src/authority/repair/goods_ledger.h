@@ -6,6 +6,7 @@
 #include <map>
 #include <span>
 
+#include "authority/repair/former_roots.h"
 #include "core/containers.h"
 #include "protocol/record.pb.h"
 
@@ -25,7 +26,8 @@ class GoodsLedger {
   void add_entry(const proto::ForwardedMessage& forwarded, Source source);
   // Call it last, with the repaired `states`. It withholds merged stacks from the recovery
   // accounts, sends missing goods there, and describes that and any surplus in `repairs`.
-  void reconcile_goods(std::span<proto::ShardState> states, std::vector<std::string>& repairs) &&;
+  void reconcile_goods(std::span<proto::ShardState> states, FormerRoots& former_roots,
+                       std::vector<std::string>& repairs) &&;
 
  private:
   __extension__ using Amount = __int128;
@@ -44,7 +46,8 @@ class GoodsLedger {
   [[nodiscard]] Amount get_unit_change(std::uint64_t id) const;
   void withhold_merged_units(std::span<proto::ShardState> states,
                              std::vector<std::string>& repairs);
-  void recover_missing_goods(proto::ShardState& state, std::vector<std::string>& repairs);
+  void recover_missing_goods(proto::ShardState& state, FormerRoots& former_roots,
+                             std::vector<std::string>& repairs);
 
   Amount money_surplus_ = 0;
   std::map<std::string, Amount> unit_surpluses_;  // By type.

@@ -457,6 +457,13 @@ RestoreResult restore_from_replicas(const RestoreOptions& options) {
     return read_transfer_logs(file_system, stopped, options.source, options.check_interruption);
   });
   repair_game_state(*shards.front().metadata.definition, cut);
+  std::set<ObjectId> erased_characters;
+  for (const auto& [character, time_us] : history::select_city_erasures(
+           options.read_erasures(),
+           history::get_city_start(shards.front().metadata.leader_starts))) {
+    erased_characters.insert(character.id);
+  }
+  erase_recovered_items(erased_characters, cut);
   shards.clear();  // Frees a copy of the city.
   const Deployment deployment = options.make_deployment(cut.states.size());
   RestoreResult result;

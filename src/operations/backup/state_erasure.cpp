@@ -130,6 +130,24 @@ void erase_personal_data(const std::set<ObjectId>& characters, proto::ShardState
              keys.end());
 }
 
+void erase_recovered_items(const std::set<ObjectId>& characters, RepairedCut& cut) {
+  if (characters.empty()) return;
+  const game::Content content(cut.states.front().definition());
+  const auto erase_item = [&](proto::Object& item) {
+    for (auto [entry, end] = cut.former_roots.equal_range(item.id()); entry != end; ++entry) {
+      if (auto data = game::remove_personal_data(content, characters, from_proto(item),
+                                                 ObjectId{entry->second}))
+        *item.mutable_data() = *std::move(data);
+    }
+  };
+  for (proto::ShardState& state : cut.states) {
+    for (proto::Message& message : *state.mutable_messages()) {
+      if (message.target() == 0 && message.sender() == 0)
+        std::ranges::for_each(*message.mutable_items(), erase_item);
+    }
+  }
+}
+
 void erase_membership_versions(proto::ShardState& state) {
   const auto erase_data = [](const Object& object, ObjectId) -> std::optional<proto::ObjectData> {
     proto::ControllerState controller;

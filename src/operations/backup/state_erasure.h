@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "authority/repair/cut_repair.h"
 #include "core/ids.h"
 #include "protocol/record.pb.h"
 
@@ -10,6 +11,8 @@ namespace nimbara::backup {
 
 // Covers every copy of an object: live, dormant, sealed, lent or in a message.
 void erase_personal_data(const std::set<ObjectId>& characters, proto::ShardState& state);
+// An item on its way to a recovery account may be a copy from before its holder's erasure.
+void erase_recovered_items(const std::set<ObjectId>& characters, RepairedCut& cut);
 // They refer to the former city's logs. Every saved membership precedes the new city's events.
 void erase_membership_versions(proto::ShardState& state);
 
