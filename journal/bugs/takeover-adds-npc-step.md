@@ -26,7 +26,11 @@
 - **That loss is confirmed.** With a commit of 330 ms, an NPC of `LongTransitTest` lost exactly 6 steps, and with 260 to 2,000 ms it lost 5 to 8. Whether the one run had this
   cause is unknown. A takeover doesn't make up for its outage, so the lead also changes if a fault finds the two NPCs on different nodes.
 - **Fix.** A group makes up for 5 s in transit, the limit of a failover. Taking every slot would give it more steps than a stalled or dilated destination took, so
-  `StepScheduler` keeps its skipped slots. The catch-up ends at the district's eviction margin. A group that has waited for doors keeps the limit of four slots, or
-  it would leap across the border.
+  `StepScheduler` keeps its skipped slots. The catch-up ends at the district's eviction margin.
 - **Tests.** `LongTransitTest`, whose four cases failed before. The scripts have their first workload again, and passed 500 takeovers at a load of 3 per CPU.
 - **Cost.** Up to 100 small batches for each late part of a grant. No steps are made up for after more than 5 s, as after the outage of a district.
+- **Regression,** found by an independent model tester of that fix. A walker who had stopped during a transit of 3.5 s leapt 24 m beyond that point, because the
+  catch-up repeated its last saved move. Only groups that an NPC steers now have the longer limit: `LateDriverTest.MoveIsNotExtrapolated`, which failed before, and
+  `fixed/nodes/late_transit_ignores_stop.js`.
+- **Still open.** So a player's group still loses a transit of over four slots (`LateDriverTest.KnownDefectLosesTheStepsOfItsTransit`). A gateway keeps only the
+  latest move, so the destination can't know the path, and a wrong position is worse than a late one.

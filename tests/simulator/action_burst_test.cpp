@@ -16,6 +16,10 @@ constexpr auto source = R"(
   nimbara.define_action('work', work)
   nimbara.define_action('look_up', function() nimbara.find_by_key('absent') end)
   nimbara.define_action('work_and_look_up', function() work() nimbara.find_by_key('absent') end)
+  nimbara.define_action('look_up_often', function()
+    for _ = 1, 180000 do end
+    for index = 1, 6 do nimbara.find_by_key('absent' .. index) end
+  end)
   nimbara.define_action('look_up_and_work', function() nimbara.find_by_key('absent') work() end))";
 
 class ActionBurstTest : public testing::Test {
@@ -78,6 +82,12 @@ TEST_F(ActionBurstTest, BystandersRerunSkipsAnsweredLookups) {
 TEST_F(ActionBurstTest, BurstWithCostlyFirstRunsIsServedWhole) {
   start_city(100, 50ms);
   EXPECT_LT(measure_bystander_wait("work_and_look_up", "nothing"), 5s);
+}
+
+// The burst takes about 25 s, and a job times out 20 s after its first run.
+TEST_F(ActionBurstTest, BurstWithSeveralLookupsIsServedWhole) {
+  start_city(100, 150ms);
+  EXPECT_LT(measure_bystander_wait("look_up_often", "nothing"), 5s);
 }
 
 // The node can finish 150 of the 450 actions, and must not spend its time on first runs alone.

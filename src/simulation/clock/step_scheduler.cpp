@@ -39,11 +39,12 @@ bool StepScheduler::can_catch_up(Slot covered_slot) const {
                                        to_number(covered_slot_);
 }
 
-bool StepScheduler::can_catch_up_suspension(Slot covered_slot, Duration round_trip) const {
+bool StepScheduler::can_extrapolate_moves(Slot covered_slot, Duration round_trip) const {
+  // A handoff to another shard needs two commits, and three messages between the servers.
   constexpr int round_trip_count = 4;
-  constexpr Duration max_load_duration = 1s;
-  const Duration load_duration = std::min(round_trip_count * round_trip, max_load_duration);
-  return to_number(covered_slot) + max_catch_up_slot_count + load_duration / step_duration_ >=
+  constexpr Duration max_network_delay = 1s;
+  const Duration network_delay = std::min(round_trip_count * round_trip, max_network_delay);
+  return to_number(covered_slot) + max_catch_up_slot_count + network_delay / step_duration_ >=
          to_number(covered_slot_);
 }
 

@@ -37,8 +37,9 @@ class StepScheduler {
   void prepare_first_step(Instant now, Slot covered_slot);
   // Returns whether a group whose steps end at `covered_slot` makes up for its time in transit.
   [[nodiscard]] bool can_catch_up(Slot covered_slot) const;
-  // The same for its wait for doors. `round_trip` is that to the log.
-  [[nodiscard]] bool can_catch_up_suspension(Slot covered_slot, Duration round_trip) const;
+  // The same for a group that no route steers, also after a wait for doors. Its later moves are
+  // unknown, so the limit is lower. `round_trip` is that to the log.
+  [[nodiscard]] bool can_extrapolate_moves(Slot covered_slot, Duration round_trip) const;
   // Returns the covered slots after `covered_slot` that were not skipped. Requires can_catch_up.
   [[nodiscard]] std::vector<Slot> list_stepped_slots(Slot covered_slot) const;
   [[nodiscard]] Instant get_earliest_step_time() const { return earliest_step_time_; }

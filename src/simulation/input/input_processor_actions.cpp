@@ -306,7 +306,9 @@ Decision InputProcessor::decide_shedding(ObjectId id, const Controller& controll
   const proto::Input::Action& action = controller.actions.begin()->second.action();
   if (scheduler_.get_backlog_duration() == Duration{}) return Decision::await_turn;
   const Duration delay = std::min(get_queue_delay(action), scheduler_.get_backlog_duration());
-  if (!action.is_privileged()) scheduler_.record_queue_delay(delay);
+  // A rerun's delay includes its waits for answers. If reruns wait for CPU time, first runs do too.
+  const bool is_rerun = scripts_.get_actions().has_waiting_action(id);
+  if (!action.is_privileged() && !is_rerun) scheduler_.record_queue_delay(delay);
   if (delay < input_timing.dilation_queue_delay) return Decision::await_turn;
   const Duration period = delay / 2;
   const auto arrival_count = std::ranges::count_if(controller.actions, [&](const auto& entry) {
@@ -314,8 +316,7 @@ Decision InputProcessor::decide_shedding(ObjectId id, const Controller& controll
   });
   const bool is_clock_at_floor = step_interval_ >= context_.step_duration * max_slot_count_per_step;
   const Duration max_delay =
-      input_timing.max_queue_delay +
-      (scripts_.get_actions().has_waiting_action(id) ? input_timing.rerun_delay : Duration{});
+      input_timing.max_queue_delay + (is_rerun ? input_timing.rerun_delay : Duration{});
   return scheduler_.decide_late_action(
       {.actor = id,
        .type_hash = hash_action_type(id, action),

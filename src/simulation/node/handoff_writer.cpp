@@ -84,10 +84,7 @@ std::map<Slot, proto::Handoff> HandoffWriter::prepare_handoffs(
 Slot HandoffWriter::get_covered_slot(const PlannedHandoff& handoff) {
   const ObjectId root = game::find_steering(store_, store_.get(handoff.members.front())).root;
   const Slot own_slot = movement_.get_covered_slot(store_.get(root));
-  if (movement_.is_suspended(store_.get(root)) &&
-      scheduler_.can_catch_up_suspension(own_slot, context_.clock.get_round_trip())) {
-    return own_slot;
-  }
+  if (movement_.is_suspended(store_.get(root))) return own_slot;
   return std::max(scheduler_.get_covered_slot(), own_slot);
 }
 

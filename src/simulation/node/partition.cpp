@@ -180,10 +180,7 @@ Instant Partition::poll() {
   const auto regressed_slot_count = static_cast<std::int64_t>(
       to_number(previous_slot) - to_number(scheduler_.get_covered_slot()));
   scripts_.get_timers().follow_clock(context_.step_duration * regressed_slot_count);
-  for (const auto& [slot, root_ids] : movement_.take_resumed_roots()) {
-    if (scheduler_.can_catch_up_suspension(slot, context_.clock.get_round_trip()))
-      catch_up(root_ids, slot);
-  }
+  for (const auto& [slot, root_ids] : movement_.take_resumed_roots()) catch_up(root_ids, slot);
   if (can_start_step() && get_next_step_slot() <= current_slot &&
       now >= scheduler_.get_earliest_step_time()) {
     scheduler_.start_step(now, script_costs_.get_total_cost());
@@ -286,8 +283,15 @@ void Partition::refresh_scripts(const Object& root, CreationGate::Cause cause) {
 }
 
 // Takes the steps that this partition took while the roots were in transit.
-void Partition::catch_up(std::span<const ObjectId> root_ids, Slot covered_slot) {
+void Partition::catch_up(std::vector<ObjectId> root_ids, Slot covered_slot) {
   if (!scheduler_.can_catch_up(covered_slot)) return;
+  if (!scheduler_.can_extrapolate_moves(covered_slot, context_.clock.get_round_trip())) {
+    std::erase_if(root_ids, [&](ObjectId id) {
+      const Object& steering_root = store_.get(game::find_steering(store_, store_.get(id)).root);
+      return !game::is_npc(game::get_kind(steering_root));
+    });
+    if (root_ids.empty()) return;
+  }
   std::set<ObjectId> members;
   for (const ObjectId id : root_ids) {
     if (!members.contains(id))

@@ -57,7 +57,7 @@ class Partition {
   void retry_handlers();
   void refresh_changed_roots();
   void refresh_scripts(const Object& root, CreationGate::Cause cause = CreationGate::Cause::change);
-  void catch_up(std::span<const ObjectId> root_ids, Slot covered_slot);
+  void catch_up(std::vector<ObjectId> root_ids, Slot covered_slot);
   [[nodiscard]] bool can_start_step();
   [[nodiscard]] Slot get_next_step_slot() const;
   // Returns Instant::max() if no early step is outstanding or allowed.

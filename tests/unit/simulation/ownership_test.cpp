@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "core/planted_bugs.h"
 #include "tests/unit/simulation/node_fixture.h"
 
@@ -94,6 +96,33 @@ TEST_P(LongTransitTest, GroupTakesTheStepsOfItsDestination) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, LongTransitTest, testing::Values(260, 330, 600, 2'000));
+
+// A vehicle at 30 m/s leaves at x = 516 m, and is in transit for 330 ms.
+class LateDriverTest : public OwnershipTest {
+ protected:
+  void SetUp() override {
+    add_character(520, 110);  // So that the destination has the doors.
+    vehicle_ = start_with_moving_vehicle().back();
+    ASSERT_TRUE(cluster_.run_until([&] { return get_x_m(vehicle_) == 514.5; }, 3s));
+    get_leader().commit_delay = 330ms;
+    ASSERT_TRUE(
+        cluster_.run_until([&] { return get_object(vehicle_).partition == east_partition; }, 3s));
+    get_leader().commit_delay = 2ms;
+    cluster_.run_for(10ms);
+  }
+
+  ObjectId vehicle_{};
+};
+
+// The driver may have stopped meanwhile. Its moves arrive only after the group.
+TEST_F(LateDriverTest, MoveIsNotExtrapolated) { EXPECT_EQ(get_x_m(vehicle_), 516); }
+
+// Expected to fail: a known issue of README.md. This driver has kept its move.
+TEST_F(LateDriverTest, KnownDefectLosesTheStepsOfItsTransit) {
+  cluster_.run_for(1s);
+  const double distance_m = get_x_m(vehicle_) - 516;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(distance_m, 30 * 1.33, 1.5), "distance_m");
+}
 
 TEST_F(OwnershipTest, HandoffToALaggingPartitionGainsNoStep) {
   const ObjectId reference = add_eastbound_npc(100);
