@@ -4,6 +4,14 @@
 #include "protocol/codec/districts.h"
 
 namespace nimbara::gateway {
+namespace {
+
+// The delay covers the imports after a cut, or a new leader's first warning.
+void end_import_warning(ShardFeed& feed, Instant now) {
+  feed.import_warning_end_time = std::min(feed.import_warning_end_time, now + 300ms);
+}
+
+}  // namespace
 
 void LogDispatcher::handle_message(ShardFeed& feed, ConnectionId connection,
                                    std::string_view bytes) {
@@ -13,6 +21,7 @@ void LogDispatcher::handle_message(ShardFeed& feed, ConnectionId connection,
   const auto [has_leader_changed, message] = feed.receive_message(connection, bytes, now);
   if (has_leader_changed) {
     feed.monitor.record_leader_change(now);
+    end_import_warning(feed, now);
     if (const auto index = feed.link.find_surviving_index(feed.subscription.get_term()))
       handle_forced_recovery(feed.shard, *index);
     feed.subscription.resubscribe();
@@ -30,7 +39,11 @@ void LogDispatcher::handle_message(ShardFeed& feed, ConnectionId connection,
   for (const proto::Input& login : message->inputs().inputs()) handle_refused_login(login);
   if (message->has_world_fields())
     context_.definition.get_world_fields().install_fields(feed.shard, message->world_fields());
-  if (message->may_lack_imports()) feed.import_warning_time = now;
+  if (message->may_lack_imports()) {
+    feed.import_warning_end_time = Instant::max();
+  } else if (message->has_may_lack_imports()) {
+    end_import_warning(feed, now);
+  }
   if (message->has_moved_district()) feeds.links.install_addresses(message->moved_district());
   if (message->has_gateway_directory())
     context_.load.advisor.install_directory(message->gateway_directory());

@@ -32,8 +32,8 @@ struct ShardFeed : ShardLink {
   FeedSubscription subscription;
   LogMonitor monitor;
   Instant reset_time;  // The time of the latest update with is_reset.
-  // The time of the latest FromReplica.may_lack_imports.
-  Instant import_warning_time = Instant::min();
+  // Instant::max() while the present leader's latest FromReplica.may_lack_imports is true.
+  Instant import_warning_end_time = Instant::min();
   InputSchedule input_schedule;
   proto::ToReplica input_message;   // Collects inputs until ShardLinks::poll sends it.
   std::size_t reference_count = 0;  // Counts the topics that were added through ShardLinks.

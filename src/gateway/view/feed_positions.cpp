@@ -4,12 +4,6 @@
 #include "protocol/codec/districts.h"
 
 namespace nimbara::gateway {
-namespace {
-
-// Covers the imports after a cut, and a failed leader until its own silence sets the flag.
-constexpr Duration import_warning_lifetime = 400ms;
-
-}  // namespace
 
 FeedPositions::FeedPositions(ShardLinks& links, const CityMirror& mirror,
                              const proto::ToGateway::Activate& activation, Instant now)
@@ -50,8 +44,7 @@ bool FeedPositions::can_start_view(std::span<const ShardId> shards, Instant now)
 bool FeedPositions::is_any_feed_behind(std::span<const ShardId> shards, Instant now) const {
   return std::ranges::any_of(shards, [&](ShardId shard) {
     const ShardFeed& feed = *links_.find_feed(shard);
-    return feed.monitor.is_silent() || !is_current(shard) ||
-           now < feed.import_warning_time + import_warning_lifetime;
+    return feed.monitor.is_silent() || !is_current(shard) || now < feed.import_warning_end_time;
   });
 }
 

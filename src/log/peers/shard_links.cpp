@@ -194,12 +194,11 @@ void ShardLinks::report_missing_imports() {
   const bool is_starting =
       environment_.get_time() < start_time_ + silence_threshold + ping_interval &&
       answered_shards_.size() < pool_.get_links().size();
-  if (!is_starting && !monitor_.has_silent_peer(has_link) &&
-      std::ranges::none_of(fenced_shards_, has_link)) {
-    return;
-  }
+  const bool may_lack_imports = is_starting || monitor_.has_silent_peer(has_link) ||
+                                std::ranges::any_of(fenced_shards_, has_link);
+  if (!std::exchange(has_import_warning_, may_lack_imports) && !may_lack_imports) return;
   proto::FromReplica message;
-  message.set_may_lack_imports(true);
+  message.set_may_lack_imports(may_lack_imports);
   send_to_peers({Role::gateway}, message);
 }
 

@@ -113,6 +113,7 @@ class ShardLinks {
   std::map<ShardId, std::uint32_t> min_recovery_counts_;
   std::set<ShardId> answered_shards_;  // Since their links were opened.
   std::set<ShardId> fenced_shards_;    // By their latest answers.
+  bool has_import_warning_ = true;     // An earlier service of this term may have sent one.
   Instant start_time_ = environment_.get_time();
   Instant next_check_time_;
 };

@@ -64,6 +64,25 @@ TYPED_TEST(IncompleteViewTest, TeleportInEachStepGetsEveryFrameAtALongRoundTrip)
   EXPECT_FALSE(player.is_view_incomplete);
 }
 
+TYPED_TEST(IncompleteViewTest, ImportWarningLastsUntilItsEndOrTheNextLeader) {
+  this->add_gateway();
+  Player& player = this->log_in("ada", make_pose(this->x_m, 0));
+  const auto send_warning = [&](bool may_lack_imports) {
+    proto::FromReplica message;
+    message.set_may_lack_imports(may_lack_imports);
+    this->get_log().broadcast_message(message);
+  };
+  for (const bool has_leader_change : {false, true}) {
+    send_warning(true);
+    this->cluster_.run_for(2s);
+    EXPECT_TRUE(player.is_view_incomplete);
+
+    has_leader_change ? this->get_log().start_term() : send_warning(false);
+    this->cluster_.run_for(1s);
+    EXPECT_FALSE(player.is_view_incomplete);
+  }
+}
+
 TYPED_TEST(IncompleteViewTest, WalkAcrossCellsHasNoIncompleteFrame) {
   this->add_gateway();
   Player& player = this->log_in("ada", make_pose(this->x_m, 0));

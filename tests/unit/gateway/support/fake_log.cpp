@@ -165,6 +165,10 @@ FakeTransit FakeLog::teleport_group(const std::vector<ObjectId>& ids, const Pose
 void FakeLog::send_directory(const proto::GatewayDirectory& directory) {
   proto::FromReplica message;
   message.set_gateway_directory(directory.SerializeAsString());
+  broadcast_message(message);
+}
+
+void FakeLog::broadcast_message(const proto::FromReplica& message) {
   for (const auto& [connection, subscriber] : subscribers_) {
     environment_.send(connection, message.SerializeAsString());
   }

@@ -54,6 +54,7 @@ class FakeLog final : public Process {
   void broadcast_update(const proto::FeedUpdate& update);
   // Sends it to every gateway, as the answer to its reports.
   void send_directory(const proto::GatewayDirectory& directory);
+  void broadcast_message(const proto::FromReplica& message);
   // Reports a new term, as a new leader would; subscriptions end.
   void start_term();
   // Like start_term, after a forced recovery that has kept the records up to `surviving_index`.
