@@ -28,5 +28,6 @@ returned counted as the replacement of another; they are now taken from the open
   a host's failure.
 - **Tests.** `replaced_nodes_stay_failed.js --leader-change` failed 3 of 3 runs without the fix.
   `NodeThatStartsAfterTheLastRecordReplacesAcrossLeaderChanges` and `NodeThatStartsWhileAnotherIsIdleDoesNotReplaceIt`.
-- **Remaining.** The log can't date the failure of a node without a partition, and the history forgets the records before its checkpoint
-  at a restart. The leader's start then still counts.
+- **Two restarts in a row** still left three nodes listed, as an independent model tester showed. The history saves a checkpoint after each
+  leader change, and so had forgotten those last records. It now estimates them from the checkpoint (`second_restart_leaves_nodes_failed.js`).
+- **Remaining.** The log can't date the failure of a node without a partition. The leader's start then still counts.

@@ -18,6 +18,18 @@ std::int64_t get_leader_start_us(const ShardMetadata& metadata) {
   return metadata.leader_starts.empty() ? 0 : metadata.leader_starts.rbegin()->second;
 }
 
+// For the records before a checkpoint. A leader that has just started may have heard no session.
+std::map<SessionId, std::int64_t> estimate_record_times(const ShardMetadata& metadata) {
+  const std::int64_t start_us = get_leader_start_us(metadata);
+  const std::int64_t end_us = metadata.lineage.last_record().wall_time_us();
+  std::map<SessionId, std::int64_t> times_us;
+  for (const auto& [id, session] : metadata.sessions) {
+    if (!session.is_closed() && session.last_sequence() != 0)
+      times_us[id] = end_us > start_us + max_takeover_delay_us ? end_us : start_us;
+  }
+  return times_us;
+}
+
 bool is_running(const KnownNode& node) { return node.state == running || node.state == additional; }
 
 bool has_open_session(const CityState::Shard& shard, const std::string& name) {
@@ -118,6 +130,7 @@ void add_departure(ShardId shard, const proto::Record& record, const DepartingNo
 std::optional<DepartingNode> SessionTracker::track_record(const proto::Record& record,
                                                           const Authority& authority) {
   const ShardMetadata& metadata = authority.get_metadata();
+  if (last_record_times_us_.empty()) last_record_times_us_ = estimate_record_times(metadata);
   if (record.is_leader_start()) erase_idle_sessions(metadata);
   if (const SessionId writer{record.session_record().session()};
       authority.find_open_session(writer) != nullptr) {
