@@ -8,3 +8,5 @@
 
 A login that was refused while it waited in the queue still left its entry, which took the next slot for 10 s, as a later model tester showed.
 The gateway now cancels that entry, or a slot that it has just got (`fixed/users/refused_queued_login_takes_slot.js`).
+If the login continued with another character instead, the deleted one's entry stayed too. Shard 0 now drops it when it refuses that character
+(`fixed/users/deleted_default_character_keeps_queue_entry.js`).

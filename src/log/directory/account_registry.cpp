@@ -215,7 +215,12 @@ bool AccountRegistry::admit_login(ConnectionId connection, const proto::AccountR
   }
   const ObjectId id = select_character(request, row);
   const Character* character = find_row_character(row, id);
-  if (!request.has_admission() || character == nullptr || !is_playable(*character)) return true;
+  if (!request.has_admission()) return true;
+  if (character == nullptr || !is_playable(*character)) {
+    // The login may continue with another character.
+    slots_.cancel_login({connection, request.request()}, id, /*arrival=*/0, state.characters, now);
+    return true;
+  }
   // The limit on online characters counts slots.
   if (std::ranges::any_of(row.characters(), [&](const Character& other) {
         return other.may_lack_slot() && &other != character;
