@@ -33,3 +33,9 @@ first one is queued with the delayed moves, which an excuse after the stall woul
 The excuse for a gateway's stall had a fault, which the same tester found: a client that stayed silent for over 2 s got it too, because the
 gateway stopped recording its own calls for that session. A cheat could so avoid `on_movement_violation`. Every call now counts
 (`fixed/game_rules/silent_client_hides_violation`).
+
+## A stalled link to the node (open)
+
+An independent model tester stalled the log's messages to a node for 0.3 to 0.4 s, and an honest player got `too_fast` in 4 of 4 stalls. The node
+keeps stepping and the gateway keeps getting updates, so probably neither notices it. No fix was attempted. The node could excuse the moves that
+follow a gap in its leader's messages. `open/clients/node_link_stall_blames_walking_player.js` is expected to fail.
