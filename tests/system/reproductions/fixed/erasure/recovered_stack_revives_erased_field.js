@@ -28,5 +28,10 @@ await forceRecovery(cluster, 1, false, async () => {
 });
 console.log(await restoreInPlace(cluster));
 await cluster.waitForConsole();
-await waitUntil("the recovery account has its items", async () => IS_CONTROL || /recovery_accounts/.test(await requireCommand("status", cluster.directory, "--json")));
+let exportCount = 0;
+await waitUntil("the city has all 10 cards", async () => {
+  const name = `attempt${++exportCount}`;
+  await exportAddresses(name);
+  return Number(execFileSync("sqlite3", [`${cluster.directory}/${name}.sqlite`, "SELECT sum(quantity) FROM objects"])) === 10;
+});
 expectEqual("the cards' addresses in the repaired city", await exportAddresses("repaired"), "");
