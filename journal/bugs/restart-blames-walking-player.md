@@ -28,7 +28,9 @@ sessions that report poses get one.
 An independent model tester then stalled a gateway's link to the log, or all replicas, for 0.5 s. The connection survived, so nothing marked
 a session. The gateway now also sends that keep-alive when its feed has had no update for 0.2 s or is silent, and again when that ends. The
 first one is queued with the delayed moves, which an excuse after the stall would follow too late
-(`fixed/game_rules/gateway_link_stall_blames_walking_player`).
+(`fixed/game_rules/gateway_link_stall_blames_walking_player`). At a steady round trip of 320 ms the feed counted as silent before each
+answer, so no violation was reported, as a model tester of that fix showed. Both limits now add the latest round trip
+(`fixed/game_rules/distant_gateway_hides_violations`).
 
 The excuse for a gateway's stall had a fault, which the same tester found: a client that stayed silent for over 2 s got it too, because the
 gateway stopped recording its own calls for that session. A cheat could so avoid `on_movement_violation`. Every call now counts

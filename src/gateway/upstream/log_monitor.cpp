@@ -86,7 +86,10 @@ bool LogMonitor::is_silent() const { return get_silence() > GatewayTiming::max_s
 
 bool LogMonitor::is_interrupted() const {
   constexpr Duration min_interruption = 200ms;
-  return is_silent() || drained_time_ > update_time_ + min_interruption;
+  // A long link always has that much silence, and in an idle area such gaps.
+  const Duration round_trip = answer_time_ - confirmed_time_;
+  return get_silence() > round_trip + GatewayTiming::max_stable_silence ||
+         drained_time_ > update_time_ + round_trip + min_interruption;
 }
 
 bool LogMonitor::is_only_receiving() const {
