@@ -1,8 +1,10 @@
 // A gateway gets a slot for a login, and then redirects it. The player cancels while that redirect is on the wire, so no gateway reads the
 // logout, and the city's only slot stays taken for 10 s. --control cancels after the first frame.
+// With --lost the client never gets the redirect, but only the end of its connection.
+// Variants: --lost
 import assert from "node:assert/strict";
 import { WebSocket } from "ws";
-import { Cluster, IS_CONTROL, ProxyGroup, expectAtMost, sleep, waitUntil } from "../../harness/index.js";
+import { Cluster, IS_CONTROL, ProxyGroup, expectAtMost, hasOption, sleep, waitUntil } from "../../harness/index.js";
 
 let proxies;
 const cluster = await Cluster.start({ shardCount: 2, gatewayCount: 4, tables: "[players]\nmax_player_count = 1",
@@ -31,7 +33,7 @@ class DelayingWebSocket extends WebSocket {
   emit(name, ...values) {
     isClosed ||= name === "close";
     if (name === "open" || !isDelaying) return super.emit(name, ...values);
-    delayedEvents.push(() => super.emit(name, ...values));
+    if (name === "close" || !hasOption("--lost")) delayedEvents.push(() => super.emit(name, ...values));
     return true;
   }
 }

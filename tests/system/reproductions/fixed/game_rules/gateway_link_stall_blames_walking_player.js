@@ -23,7 +23,7 @@ setInterval(() => {
 }, 25);
 
 const pausedNames = IS_CONTROL ? "gateway-0" : hasOption("--replicas") && cluster.listReplicaNames(0);
-for (let round = 0; round < 2; ++round) {
+for (let round = 0; round < 6; ++round) {
   await sleep(2000);
   reasons = [];
   if (pausedNames) cluster.sendSignal(pausedNames, "SIGSTOP");

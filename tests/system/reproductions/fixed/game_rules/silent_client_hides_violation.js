@@ -12,7 +12,7 @@ const counts = { correction: 0, connection: 0, violation: 0 };
 for (const name of ["correction", "connection"]) client.on(name, () => ++counts[name]);
 client.onEvent("blamed", () => ++counts.violation);
 for (let count = 0; count < 60; ++count, await sleep(50)) client.reportPose({ x: 10, y: 10 });
-const roundCount = 2;
+const roundCount = 4;
 for (let round = 0; round < roundCount; ++round) {
   proxies.stallTraffic();
   await sleep(IS_CONTROL ? 1000 : 3000);

@@ -5,7 +5,7 @@ import { PlayCity } from "../../harness/pages.js";
 
 const city = await PlayCity.start();
 const watcher = await city.connectClient("watcher");
-for (let round = 0; round < 3; ++round) {
+for (let round = 0; round < 5; ++round) {
   const { page } = await city.openGuestPage(`guest${round}`);
   await waitUntil("the watcher sees the guest", () => watcher.objects.size === 2);
   await sleep(1000);
