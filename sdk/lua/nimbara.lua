@@ -325,7 +325,8 @@ function nimbara.claim_key(object, key) end
 ---Returns the visible objects within `radius`, nearest first and without `origin`.
 ---Objects of other nodes are as of their last saved step; read `object` for an exact decision. The
 ---first call in an area, or after reading from another node, waits for two round trips to every district,
----and every call waits while one of them is silent. Reading an entry's `fields` waits for that object's migration.
+---and every call waits while one of them is silent, or a changed object in the radius can't return from its borrower.
+---Reading an entry's `fields` waits for that object's migration.
 ---@param origin Object|Position
 ---@param radius number In metres, at most 128.
 ---@param filter? NearbyFilter

@@ -41,14 +41,16 @@ bool affects_search(const LoanChange& change, const script::Search& search,
   return search.finds_object(change.changed) || (ghost != nullptr && search.finds_object(*ghost));
 }
 
-// Requires the ghosts around change.lent, as of the loan's arrival. Returns nothing if they follow
-// its restore.
+// Requires the ghosts around change.lent, as of the loan's arrival or, if that is later and the
+// root has not come since, as of `start_time`. Returns nothing if they follow its restore.
 std::optional<Object> find_unreported_state(const LoanChange& change, const ObjectStore& ghosts,
-                                            const LoanTable& loans) {
+                                            const LoanTable& loans, Instant start_time) {
   const Object* ghost = ghosts.find(change.lent.id);
   const bool is_lent = ghost != nullptr && ObjectId{ghost->data->borrower()} == change.borrower &&
                        ghost->data->public_state() == change.lent.data->public_state();
-  if (change.is_restored || (!is_lent && loans.find_loan(change.lent.id) != change.loan))
+  const bool may_precede_loan = change.arrival_time > start_time;
+  if (change.is_restored ||
+      (!is_lent && !may_precede_loan && loans.find_loan(change.lent.id) != change.loan))
     return std::nullopt;
   Object root = change.changed;
   if (ghost != nullptr && !change.is_repositioned) root.pose.position = ghost->pose.position;
@@ -94,8 +96,10 @@ bool GhostSearch::prepare_feeds(SessionContext& context, PartitionWriter& writer
   }
   for (const auto& [id, change] : writer.get_loan_changes().get_changes()) {
     if (!affects_search(change, search, context.ghost_feed.get_ghosts())) continue;
-    // The run can have read nothing that follows a later loan, so that needs no wait.
-    const Instant time = std::min(change.arrival_time, std::max(arrival_time, job_start_time));
+    // The change in a later loan is recent enough to replace any ghost, so that needs no wait.
+    const Instant time =
+        change.is_restored ? change.arrival_time
+                           : std::min(change.arrival_time, std::max(arrival_time, job_start_time));
     min_time = std::max(min_time, time);
     is_ready &= request_cells(context, change.lent.pose, lent_root_radius_m, time);
   }
@@ -118,7 +122,8 @@ std::vector<Object> GhostSearch::collect_objects(SessionContext& context,
   std::erase_if(writer.get_loan_changes().get_changes(), [&](const auto& entry) {
     const auto& [id, change] = entry;
     if (!affects_search(change, search, ghosts)) return false;
-    const std::optional<Object> root = find_unreported_state(change, ghosts, writer.get_loans());
+    const std::optional<Object> root = find_unreported_state(
+        change, ghosts, writer.get_loans(), std::max(arrival_time, job_start_time));
     if (!root) return change.arrival_time <= std::max(arrival_time, job_start_time);
     replaced_ids.insert(id);
     if (search.finds_object(*root) && !context.scripts.is_deleted(id)) objects.push_back(*root);
