@@ -68,9 +68,13 @@ double find_recent_speed_mps(const ReplayState& state, ObjectNumber target) {
       has_steps ? steps->second[steps->second.size() - step_count] : no_batch,
       timeline.find_batch(state.time - std::chrono::duration_cast<Duration>(duration_s * 1s)));
   // A mount or a grapple pulls a body at once, and leaves it in a group.
+  const VersionRun* next_run = nullptr;
   for (const VersionRun& run : std::views::reverse(timeline.objects[target].runs)) {
+    if (next_run != nullptr && !next_run->has_movement_row &&
+        !next_run->details->data.links().empty() && next_run->position != run.position)
+      return max_body_speed_mps;
     if (run.first_batch <= first_batch) break;
-    if (!run.has_movement_row && !run.details->data.links().empty()) return HUGE_VAL;
+    next_run = &run;
   }
   if (!has_steps) return max_body_speed_mps;
   double step_length = 0;
