@@ -27,7 +27,8 @@
   cause is unknown. A takeover doesn't make up for its outage, so the lead also changes if a fault finds the two NPCs on different nodes.
 - **Fix.** A group makes up for 5 s in transit, the limit of a failover. Taking every slot would give it more steps than a stalled or dilated destination took, so
   `StepScheduler` keeps its skipped slots. The catch-up ends at the district's eviction margin.
-- **Tests.** `LongTransitTest`, whose four cases failed before. The scripts have their first workload again, and passed 500 takeovers at a load of 3 per CPU.
+- **Tests.** `LongTransitTest`, whose four cases failed before. With their first workload, the scripts passed 500 takeovers at a load of 3 per CPU, and then failed once with a lead of 5 steps.
+  That run was not traced. The comparison is only valid while one node has both NPCs, so the scripts keep the containers that ensure it, and cover no handoff.
 - **Cost.** Up to 100 small batches for each late part of a grant. No steps are made up for after more than 5 s, as after the outage of a district.
 - **Regression,** found by an independent model tester of that fix. A walker who had stopped during a transit of 3.5 s leapt 24 m beyond that point, because the
   catch-up repeated its last saved move. Only groups that an NPC steers now have the longer limit: `LateDriverTest.MoveIsNotExtrapolated`, which failed before, and
