@@ -26,7 +26,10 @@
   started just before their 2.5 s, and their reruns were refused.
 - **Fix.** Reruns have a queue of their own, ahead of the first runs but behind the actions that skip. A started action is refused after 3 s instead of 2.5 s.
 - **Tests.** `ActionBurstTest.BurstWithCostlyFirstRunsIsServedWhole` and `OverloadWithCostlyFirstRunsStillFinishesActions`, which failed before.
-- **The same cause** kept a payee of another district lent for 8 s (`fixed/nodes/burst_keeps_remote_player_lent.js`), and let all jobs of a burst reach their
+- **The same cause** kept a payee of another district lent for 8 s, and let all jobs of a burst reach their
   20 s together (`BurstWithSeveralLookupsIsServedWhole`, which was not run without the fix).
 - **Another regression.** A rerun's whole age counted as a wait for CPU time, so one action with 30 queries slowed the clock of a node at 60% load. Only first runs
   now slow it (`fixed/nodes/query_waits_slow_the_clock.js`).
+- **Still open.** Two scripts with 600 clients pass only sometimes at a load of 2 to 3 per CPU, so CI has neither. The lent payee waited under 5 s in four runs and 8.4 s in one, and
+  three more runs failed in their setup. The bystander of a burst with key lookups waited 3.0, 5.0 and 5.9 s. Those failures were not traced. Before the last fix, the tester also saw one
+  action wait 7.6 s at three times the capacity.
