@@ -16,7 +16,7 @@ and V14, and the rows marked "Restored", also wrote their verdicts, which [anoth
 | V3 | Order of a stream's events | Partly restored | Nothing without a fault: `check_run`, the audit and the fault-free runs of `EventAudienceTest` reject any overtaking. During a fault, an event for everybody or for one character overtakes after 2 s, because announcements must reach a player whose district is down; `promises.md` stays narrowed to that. `check_safety` knows no faults, and accepts that in any run. |
 | V4 | The client audit | Partly restored | A `rate_limited` after a wait of 2.5 s, whatever the clock's rate and its player's share; `repeatAction` retries it without limit. An earlier one fails, and `--safety-only` is deleted. |
 | V5 | Faults that hit a backlog | Strict again | Nothing. The change is reverted. |
-| V6 | `full_restart.toml` | Strict again | Nothing. The scenario is back unchanged, and the reclaim of a replica majority has a fault window. It is not part of CI, and [its one run failed](restarts-and-sites.md#a-restart). |
+| V6 | `full_restart.toml` | Strict again | Nothing. The scenario is back unchanged, and the reclaim of a replica majority has a fault window. It is not part of CI, and [its one run failed](restarts-and-sites.md#a-restart). `OutageTest` has an expected failure for that. |
 | V7 | The flood in `runaway_script_test.js` | Strict again | Nothing. The unprivileged flood accepts no refusal. |
 | V8 | Slow steps on levels | Strict again | Only a wall, a steep slope, a ceiling or a building near the step excuses it. Every version of the level counts. |
 | V9 | The split of a crowd | Still weaker | An unsplit crowd of over 150 players, up to half the mean per node, once that mean exceeds 300. `partitioning.md` states that threshold, and P22 does not. |
@@ -39,7 +39,7 @@ tried with full bots. A tenth of the bots still check every row, and the festiva
 |---|---|---|
 | `online_character_in_stopped_district_blocks_user.js` | It required a login during the outage. It now requires the wait and its reported cause, and aborts the first session instead of logging out. | **Weaker.** The reported bug is now the expected result. [Two promises conflict](session-replacement.md#the-limit-and-a-stopped-district), and `users.md` was narrowed. No test has the logout during the outage. |
 | `MovementLimits::crosses_level` | It is off for an instance once any definition lacks that instance's level. | Restored. The shard's current level alone counts from 100 steps after its edit, also after a replacement. A body that starts inside a surface is exempt. |
-| `is_gathered`, `optional_destinations` in the checker | A member that leaves a group on a level may move to another member. | Restored. The jump needs a triangle, a building or a closed door in the way of the body's core. |
+| `is_gathered`, `optional_destinations` in the checker | A member that leaves a group on a level may move to another member. | Restored for actions: the jump needs a triangle, a building or a closed door in the way of the body's core. Other transactions are [excused again](#changes-since-ee7b0b4e). |
 | `view_audit.cpp`, first frames | A first frame with a part of a shard passes if it has `is_view_incomplete`. | Restored in part. A flagged first frame must be whole before the first fault and from 5 s after the last. In between, any fault counts as its cause. |
 | `view_audit.cpp`, otherwise | It checks presence, groups, and removals in first frames with several shards. | Stricter |
 | 32 deleted reproductions | Unit and simulator tests replace them. | Each has one. Four variants got theirs later, as listed below. |
@@ -91,13 +91,13 @@ testers' scripts with their copies. It ran no test.
 
 | Test | Change | Verdict |
 |---|---|---|
-| `two_slow_nodes_exchange_takeovers.js` | After three runs on saturated CPUs had waited 6.1 to 7.3 s, its limit rose from the tester's 5 s to 15 s. It also limits the takeovers to 10, and no longer needs an idle machine. | Restored: the limit is 5 s again, after [a fix of the waits](bugs/inputs-wait-behind-grants.md). |
-| `harness/npc_steps.js` | After an NPC had gained 6 steps in one run, 600 containers keep both NPCs in one partition. The product is unchanged. | Restored: the containers are gone, after [a fix of the lost steps](bugs/takeover-adds-npc-step.md). |
+| `two_slow_nodes_exchange_takeovers.js` | After three runs on saturated CPUs had waited 6.1 to 7.3 s, its limit rose from the tester's 5 s to 15 s. It also limits the takeovers to 10, and no longer needs an idle machine. | Restored: the limit is 5 s again, on an idle machine, after [a fix of the waits](bugs/inputs-wait-behind-grants.md). |
+| `harness/npc_steps.js` | After an NPC had gained 6 steps in one run, 600 containers keep both NPCs in one partition. The product was unchanged. | Still **weaker**. The containers were removed after [a fix of the lost steps](bugs/takeover-adds-npc-step.md), and [have returned](#changes-since-ee7b0b4e). |
 | `retired_node_causes_false_failure.js` | Deleted after it had failed once in about 20 runs. `RetiredNodeTakesNoReplacementFromAFailedOne` replaces it. | Restored unchanged. The deletion had hidden a false "has failed" after a real power loss, which is [traced and fixed](bugs/replaced-nodes-stay-failed.md#a-second-leader-change). |
 | `k80_takeover_on_slow_links_exceeds_5_s.js` | The expected failure `takeover_waits_behind_earlier_grants.js` replaces it, with 6 MB instead of 2 MB, and a control at 20 MB/s instead of 2 MB/s. | Restored. The bug [is fixed](bugs/inputs-wait-behind-grants.md), and the variant `--small` has the reported 2 MB. |
 | `PrivateStateAudit` | It replaces the longer drain with a limit for each change: 0.5 s, or 1.7 s around a move of the session. | Stricter than the drain of 2.6 s. **Weaker** than the first drain of 1.0 s around a move, since it accepts [the pause of 1.17 s](bugs/late-private-state.md) that failed. |
 | `BusyThreadSharesItsSessionsWithAnIdleOne` | A message costs 6.5 ms instead of the expected failure's 8 ms. | Justified: 8 ms needs just over both CPUs. It is **weaker** than the heaviest load that fits, and hides missed steps above about 82% of both CPUs. |
-| `pulls_body` in the checker | A `mount` or `grapple` may be refused beside an obstacle. | Justified by the fix. At first any contact excused it; a low obstacle between two standing bodies no longer does. |
+| `pulls_body` in the checker | A `mount` or `grapple` may be refused beside an obstacle. | Justified by the fix. At first any contact excused it; a low obstacle between two standing bodies no longer does. A gap or a slope [now does](#changes-since-ee7b0b4e). |
 | `ClaimKey.pose` in the checker and the audit, `restore_checks.js` | The console's character has the pose of its record, and a restore may move it inside shard 0's district. | Justified by the fix. At first both oracles took the pose of any account; players need their spawn point again. |
 | `three_silent_gateways_delay_input.js` | It repeated its fault twice instead of eight times. | Restored. Two repetitions had missed the bug before. |
 | `stopped_district_blocks_queries.js` | `queries_wait_for_stopped_district.js` expects the wait, and the whole answer after it. | Justified for `list_online_players`. `stopped_district_blocks_search.js` is an expected failure for the two waits that are not necessary. |
@@ -132,7 +132,77 @@ testers' scripts with their copies. It ran no test.
 | `promises.md` | The flight ceiling excepts `can_fly`. | Not narrowed. `game.md` already said so. |
 | `limits.md`, `concepts.md` | `query_index`, `list_online_players`, a lent player and a restarted replica wait for what has stopped. | [Shown to be necessary](waits-for-stopped-districts.md), by reasoning |
 | `limits.md` | `find_nearby` and `send_channel_message` wait in every district. | Not shown: the first has a correct design that was not built, and the second waits only for its count of members. Both are known issues again. |
-| `limits.md` | The console's operations wait for the first district. | **Not shown** for an operation in a running district. It follows from the [console's one character](bugs/spawn-district-blocks-staff-commands.md), and is a known issue without a test. |
+| `limits.md` | The console's operations wait for the first district. | **Not shown** for an operation in a running district. It follows from the [console's one character](bugs/spawn-district-blocks-staff-commands.md), and is a known issue with an expected failure. |
 | `limits.md` | Offers may take 34 KiB per recipient. | The bound is raised. About a dozen accounts still block a large offer until the recipient [declines them](bugs/strangers-block-trade-offers.md). |
 | `history.md`, `backup.md` | `events`, webhooks, returns by transfer and backups wait for a stopped district. | [Shown to be necessary](provisional-history.md), by reasoning |
-| `promises.md` | It says that the README lists the known violations. | It now lists those in [the last row of the manual's contradictions](bugs/manual-contradictions.md#the-manual-of-050), which have no expected failure. |
+| `promises.md` | It says that the README lists the known violations. | It lists those that remain of [the manual's contradictions](bugs/manual-contradictions.md#the-manual-of-050), each with a test. The promise on snapshots was narrowed instead. |
+
+## Changes since ee7b0b4e
+
+A model that wrote none of them read every change to an existing test, harness or oracle from ee7b0b4e to 6e488811, and compared the
+testers' scripts with their copies. It ran none of these tests. It also checked the first four rows of the previous section.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `harness/npc_steps.js` | Its first workload passed 500 takeovers, and then failed once with a lead of 5 steps. The containers are back. | **Weaker** than the first workload, and as at ee7b0b4e. The failure [was not traced](bugs/takeover-adds-npc-step.md), so the test was not shown to be wrong. It hides changed steps when a fault meets a handoff; `LongTransitTest` has only the handoff. The README lists that run. |
+| `burst_keeps_remote_player_lent.js` | It was added with its fix, and deleted after a wait of 8.4 s in one of five runs, against its limit of 5 s. | **Weaker.** Nothing replaces it, so no test shows that a burst keeps a player lent again. The README lists [the untraced wait](bugs/reruns-take-no-turns.md). |
+| `find_recent_speed_mps` in the checker | A coupled target whose position a transaction has changed within the rewind time has the highest speed of a body. | Justified by [the fix](bugs/pull-cancels-rewind.md). At first any transaction made that speed infinite. It still ignores the pull's length, and skips the test for a wall, as for any moving target. |
+| `is_gathered` in the checker | In a transaction without an action, a member that leaves its group on a level may move to any former member. | **Weaker.** [The product](bugs/dismount-ignores-unloaded-door.md) does so only while it lacks the doors. It hides a needless jump after a logout or a timer, at any time and without any door. |
+| `is_on_gentle_ground` in the checker | A pull may be `OBSTRUCTED` across a gap of about 0.6 m, or at a height difference of over 0.3 m plus a fifth of the distance. | **Weaker** than [the fix](bugs/pull-lifts-body-over-wall.md) needs. It hides wrong refusals on stairs, across small gaps, downwards and for bodies that fly. No rule requires the new refusal; only the scripts do. |
+| `verify_grapple` in the checker | It may be `FROZEN` if the target's group has a frozen member, and `OBSTRUCTED` if it closes a cycle with a member behind an obstacle. | Justified by the fixes. It requires neither refusal, and accepts the first also without a level. |
+| `replaced_login_epoch` in the checker | The replay saves the new field. | Justified by the fix |
+| `view_audit.cpp` | Unchanged, but every view now has `is_view_incomplete` while any district is down or cut off. | Slightly **weaker** in effect. During such a fault, the flag also excuses a late entry or a one-way link in a healthy district. Removals and outdated objects are still checked. |
+| `cancel_crosses_redirect.js` | It delivers the delayed messages after `logout`, instead of dropping them, and its 6 s include the `logout`. | Justified by the fix, and stricter in its timing. The former script would pass without any cancellation. The variant `--lost` drops the redirect. |
+| `KnownDefectIsolatedMajorityKeepsItsAreasWithoutCapacity` | `IsolatedMajorityTest` requires that the isolated nodes lose the border, instead of all areas. | Justified: the known issue was the border's stall. It checks the map of model nodes, and no action at that border. |
+| `KnownDefectPlayerWhoLeavesAParkedVehiclePassesADoor`, `KnownDefectBanOvertakesAnUnbanOfAnUnreachableShard` | `ParkedVehicleTest` and `BanFollowsAnUnbanOfAnUnreachableShard` require the fixed behaviour. | Stricter |
+| `two_slow_nodes_exchange_takeovers.js` | Its limit is 5 s again, on an idle machine. | Stricter |
+| The expected failures in `access_test.cpp`, `forced_recovery_test.cpp` and `import_test.cpp` | They also require the warning or the printed surplus, or have moved to a fixture. | Stricter, or as strict |
+| `replaced_nodes_stay_failed.js`, `unpack_packages.sh`, and the six other scripts that moved to `fixed/` | More expectations or variants, or nothing | Stricter, or as strict |
+| `MassLoginTest`, `harness/recovery.js`, other fixtures and test files | Shared setup, new functions and new cases | As strict |
+
+### Copies of the testers' scripts
+
+Each reported find has a fix or a line in the README. The copies that are not listed differ only in their imports, comments, shared setup or
+further expectations.
+
+| Script | Difference | Verdict |
+|---|---|---|
+| Eight scripts of bursts and overloads | `ActionBurstTest` replaces them in the simulator. | **Weaker.** The bystander of a burst with key lookups passes there, but still waited up to 5.9 s on the real programs. That known issue has no expected failure. |
+| `slow_node_keeps_grant_of_mixed_sizes.js` | `ActionDoesNotWaitForTheGrantsAheadOfItsTarget` covers the wait. | **Weaker.** The slow node is still not replaced, which is a known issue without a test. |
+| `large_level_keeps_erased_data.js`, `dormant_state_keeps_erased_data.js` | `CheckpointIntervalTest` checks one function's arithmetic. | **Weaker.** No test measures the retained log of a large state. |
+| `restore_leaves_districts_without_node.js` | It reads the node count in `cluster.toml`, instead of starting the city. | As strict for the cause. The new warning of `up` has no test. |
+| `searches_wait_for_each_others_loans.js` | `--load` is not among the variants that CI runs. | **Weaker.** It hides a cycle that needs many borrowers. |
+| `node_link_stall_blames_walking_player.js` | Its control has no stall, instead of four stalls of the gateway's downlink. | **Weaker.** No test has those stalls in one direction, which the tester's version passed before a later change of that excuse. |
+| `slow_links_search_has_former_state.js` | `waiting_search_misses_later_loan.js` has one cause, without the random load. | As strict for that cause. [A second one is not excluded](bugs/waiting-search-misses-later-loan.md). |
+| `view_flag_lapses_during_outage.js`, `migration_refuses_logins.js`, `freeze_hits_deleted_character.js` | Unit tests replace them. | As strict for the causes |
+| `high_ramp_jump_is_refused.js`, `late_report_drops_momentum.js`, `late_transit_ignores_stop.js --first-crossing` | Unit tests are their expected failures. | As strict |
+| `recovered_stack_revives_erased_field.js` | It waits for all cards instead of 10 s. | Stricter |
+| `gateway_link_stall_blames_walking_player.js`, `silent_client_hides_violation.js`, `page_close_after_action_keeps_session.js` | They had fewer rounds. | Restored |
+
+### Narrowed promises
+
+| Page | Change | Verdict |
+|---|---|---|
+| `promises.md` | Snapshots arrive whole "up to their limit", instead of at any size. | **Narrowed.** `limits.md` already had the 8 GiB, and the system is unchanged. |
+| `limits.md` | While a district is down, `trace` and `return` by transfer get 503 if they involve it. | Justified. Before, all of them did. |
+| `limits.md` | While a district is down, every view has `is_view_incomplete`. | Justified by [the fix](bugs/arriving-object-lacks-incomplete-flag.md). A client can't tell from the flag whether its own area is affected. |
+| `game.md` | A burst is served whole if it arrives within 1.25 s. | **Narrowed.** It had no such condition. |
+| `partitioning.md` | A slow node's remaining time is estimated "at the size of the objects so far". | **Narrowed** to the tester's find: a slow successor stays if its large objects come last. An action's target now overtakes them. |
+| `protocol.md`, `districts.md`, `levels.md` | A transit of under 0.7 s sets no flag. An isolated majority stops the balancing. A logout assumes a closed door until the doors are loaded. | Justified as costs of the fixes |
+
+### Known issues that the README has dropped
+
+Each dropped line has a fix and a test. These have a remainder:
+
+| Dropped line | Remainder | In the README |
+|---|---|---|
+| A search misses a change in a loan. | A loan that can't return now blocks the search. | Yes |
+| A group loses the steps of a long transit. | A player's group still does. | Yes |
+| A takeover's players wait behind grants. | Messages and loans still do. | Yes, without a test |
+| A taken key stops an `apply`; an area event precedes an entry. | A key that is claimed meanwhile; another district's event | Yes |
+| Replaced nodes are reported as failed. | [A node without a partition](bugs/replaced-nodes-stay-failed.md#a-second-leader-change) still may be, by reading. | No |
+| A view lacks a teleported object without the flag. | A fenced shard to which a leader has no link sets no flag, by reading. | No |
+
+Two failures of the simulator were seen with earlier versions of the fixes. Neither was traced, and the README has neither: a late private state
+with seed 830228 of `RandomFaultsAtLongRoundTripsViolateNoViewPromise`, and an object missing without the flag with seed 19 of
+`ViolateNoPromiseWithRacingUsers/2`. Both pass with the later timing.
