@@ -187,7 +187,8 @@ INSTANTIATE_TEST_SUITE_P(Releases, DataDirectoryFixtureTest,
                                          std::pair{"0.2.0", 1}, std::pair{"0.3.0", 0},
                                          std::pair{"0.3.0", 1}, std::pair{"0.4.0", 0},
                                          std::pair{"0.4.0", 1}, std::pair{"0.5.0", 0},
-                                         std::pair{"0.5.0", 1}));
+                                         std::pair{"0.5.0", 1}, std::pair{"0.6.0", 0},
+                                         std::pair{"0.6.0", 1}));
 
 class OperationsFixtureTest : public testing::TestWithParam<std::string> {
  protected:
@@ -321,7 +322,7 @@ TEST_P(OperationsFixtureTest, BackupRestoresTheRecordedStateAndHistory) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, OperationsFixtureTest,
-                         testing::Values("0.2.0", "0.3.0", "0.4.0", "0.5.0"));
+                         testing::Values("0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"));
 
 // In entry 86 character 98 stores item 137, and in entry 148 character 99 takes it.
 TEST(MigrationTest, HistoryKeepsItsEntriesAndGainsTheWithdrawalsFromStashes) {
@@ -422,6 +423,13 @@ TEST(FixtureCoverageTest, FifthReleaseHasEachKindOfNewState) {
   EXPECT_TRUE(std::ranges::any_of(state.objects(), [](const proto::Object& object) {
     return object.data().kind() == proto::KIND_RECORD;
   }));
+}
+
+TEST(FixtureCoverageTest, SixthReleaseHasUserRows) {
+  const proto::ShardState state = load_first_shard("0.6.0");
+
+  EXPECT_EQ(state.rules_version(), 6);
+  EXPECT_GT(state.users_size(), 0);
 }
 
 }  // namespace
