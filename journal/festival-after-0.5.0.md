@@ -36,3 +36,23 @@ times. The newer commit passed once, with a completeness of 0.9992, and twice vi
 57 s and more. 0.5.0 passed with a wait of 25 s.
 
 The cost is not traced to single fixes. The gateways' share is in [complete-views.md](complete-views.md).
+
+## Release 0.6.0
+
+`node scenarios/summarize.js --seed 9911 festival` ran on a VM with 32 EPYC vCPUs, alternately on 0.5.0 (5ae1184b) and on 0.6.0 (e236af6b),
+without a warmup. The rows are in the order of the runs, and none was left out. Times are in ms unless a column says otherwise.
+The stages are `step`, `commit`, `frame_wait` and `frame_round`.
+
+| Release | vCPU wait, s | Verdict | Steady p99: observer; moves | Longest stall | Cores; MiB | Plaza, kB/s | Stage p99s | Bots' lag; decode lag; cores |
+|---|---|---|---|---|---|---|---|---|
+| 0.5.0 | 0.67 | Pass | 67.09; 65.66 | 337.6 | 1.899; 718 | 50.68 | 2.138; 3.596; 2.435; 19.48 | 0.621; 5.995; 2.083 |
+| 0.6.0 | 175.36 | Fail, and invalid: P23, observer p99, completeness 0.9937 | 333.2; 276.9 | 864.1 | 2.222; 751.1 | 43.55 | 13.78; 27.55; 25.27; 92.68 | 2.219; 8; 2.005 |
+| 0.5.0 | 39.4 | Pass | 84.18; 87.8 | 428.2 | 2.132; 732.2 | 51.63 | 4.664; 9.741; 4.277; 28.77 | 0.855; 7.477; 2.267 |
+| 0.6.0 | 20.27 | Pass | 71.72; 78.55 | 492 | 2.16; 760.6 | 43.5 | 2.233; 4.096; 2.896; 30.05 | 0.628; 2.617; 1.991 |
+| 0.5.0 | 2.95 | Pass | 67.94; 68.19 | 410.1 | 2.15; 730.6 | 50.92 | 2.233; 4.096; 2.773; 20.35 | 0.639; 6.391; 2.354 |
+| 0.6.0 | 1.45 | Fail: P23, completeness 0.9987 | 70.87; 74.64 | 451.2 | 2.371; 756 | 43.58 | 2.233; 4.096; 2.896; 34.22 | 0.638; 2.618; 2.211 |
+
+Other tenants of the host disturbed the second run, and to a lesser degree the third and the fourth. They do not explain the failure
+of the last run, whose vCPUs waited 1.45 s. Its cause is not traced. In the runs with a wait below 3 s, `frame_round` has a p99 of 34 ms against 19 and 20 ms.
+
+Only the summary lines were kept. They omit the p99 over all samples, the stall of each fault, and the completeness of a passing run.

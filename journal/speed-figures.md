@@ -1,6 +1,7 @@
 # Figures of each release
 
-[Release 0.5.0](#release-050) has the runs behind `docs/performance.md`. The other sections have figures of 0.3.0 or earlier, without TLS,
+[festival-after-0.5.0.md](festival-after-0.5.0.md#release-060) and [Release 0.5.0](#release-050) have the runs behind `docs/performance.md`.
+The other sections have figures of 0.3.0 or earlier, without TLS,
 except [The festival with 0.4.0](#the-festival-with-040).
 
 ## After the redesign of rows, feed and views
@@ -289,6 +290,21 @@ The tag `baseline` (f90bbd4), 0.4.0 (ab4cb45) and 6f1da631 ran in that order for
 | 6f1da631; 9904 | Pass | 67.5; 79.6; 67.69 | 62.2, 62.2, 62.3, 62.9 | 1.994; 723.5 | 2.54; 4.47; 3.92; 22.2 | 50; 70.3 | 670.4 | 0.9958 | 0.999984 | 1.06 | 0.623; 7.26 | 121 | 123, 315, 101, 101, 279 |
 | 6f1da631; 9905 | Pass | 68.09; 68.35; 66.05 | 60.4, 61.1, 60.9, 61.7 | 1.829; 717 | 2.44; 3.76; 2.54; 20.3 | 50.3; 70.3 | 629.5 | 0.9957 | 0.999991 | 1.06 | 0.62; 5.8 | 111 | 108, 378, 117, 117, 238 |
 | 6f1da631; 9906 | Pass | 67.91; 98.73; 67.01 | 61.6, 63, 62.4, 62.9 | 1.982; 728.4 | 2.14; 4.1; 2.54; 20.3 | 49.7; 69.2 | 674.9 | 0.9958 | 0.999987 | 1.06 | 0.626; 6.28 | 163 | 106, 383, 102, 102, 253 |
+
+### Ranges of the three versions
+
+The three versions ran alternately, with the same seeds. All nine runs pass. **The bots of the two earlier versions have no TLS,** so those servers do less work.
+
+| Measure | Tag `baseline` (f90bbd4) | 0.4.0 (ab4cb45) | 0.5.0 (6f1da631) |
+|---|---|---|---|
+| Observer p99, steady, ms | 67.4-69.2 | 60.3-62.5 | 67.5-68.1 |
+| CPU of all servers, cores | 2.03-2.10 | 2.04-2.10 | 1.83-1.99 |
+| Peak memory, MiB | 605-607 | 670-696 | 717-728 |
+| Mean downlink in the plaza, kB/s | 65-66 | 32 | 50 |
+| Stall of a killed gateway, ms | 138-194 | 150-166 | 238-279 |
+
+Release 0.5.0 uses 3% less CPU than 0.4.0 at the median, and is **worse in the other four measures**. With TLS on both sides,
+the p99 of commit d2724bdc was [4 ms above](frame-writers.md#results) that of 0.4.0's design at the median.
 
 ### Harder loads at 6f1da631
 
