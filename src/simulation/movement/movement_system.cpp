@@ -140,7 +140,7 @@ void MovementSystem::step_all(Slot previous_slot, Slot slot) {
   start_step(previous_slot, slot);
   writer_.get_pose_history().record_step(slot);
   step_npcs(early_slot_ ? late_npcs_ : npcs_, slot, std::nullopt);
-  early_slot_.reset();
+  const std::optional<Slot> early_slot = std::exchange(early_slot_, std::nullopt);
   for (auto& [id, controller] : controllers_) {
     Object& character = store_.get(id);
     if (character.layers != 0) {
@@ -154,7 +154,8 @@ void MovementSystem::step_all(Slot previous_slot, Slot slot) {
                         driverless_ids_.end());
   for (const ObjectId id : std::exchange(driverless_ids_, {})) {
     const Object* root = store_.find(id);
-    if (root == nullptr) continue;
+    // An NPC may be among them, and may have stepped early.
+    if (root == nullptr || get_state(*root).early_slot == early_slot) continue;
     step_group(*root, slot);
     if (get_state(*root).covered_slot >= slot || is_suspended(*root)) driverless_ids_.push_back(id);
   }

@@ -288,6 +288,22 @@ TEST_F(LevelMovementTest, BodiesStayOnTheFormerFloorWhileADeeperLevelLoads) {
   EXPECT_EQ(get_z_m(car), 0);
 }
 
+TEST_F(LevelMovementTest, NpcThatRisesToTheFloorStepsOncePerSlot) {
+  proto::Route route;
+  route.set_speed_mm_per_s(2'000);
+  *route.add_waypoints() = to_proto(make_pose(100, 190, -30).position);
+  const ObjectId npc =
+      add_object(game::make_npc(proto::KIND_NPC_VEHICLE, {}, make_pose(100, 100, -30), route));
+  start_on_level();
+  ASSERT_EQ(get_z_m(npc), -30);
+
+  replace_level({});
+  cluster_.run_for(2s);
+
+  EXPECT_EQ(get_z_m(npc), 0);
+  EXPECT_THAT(get_leader().get_rejections(), testing::IsEmpty());
+}
+
 // Each teleport names a position on the new level. The first one is also a handoff.
 TEST_F(LevelMovementTest, BodyThatArrivesDuringALoadWaitsForTheLevel) {
   start_on_level();
