@@ -186,6 +186,8 @@ The [manual](../docs) describes the present.
 - [The untried leads of the testers of 0.5.0](leads.md)
 - [Weakened checks and replaced tests](weakened-checks.md)
 - [What the fixes since 0.5.0 cost](festival-after-0.5.0.md)
+- [The checks of release 0.6.0](release-checks-0.6.0.md)
+- [The last outside check of 0.6.0](final-record-0.6.0.md)
 - [The independent audit](independent-audit.md)
 - [Game timers in the audit](audit-game-timers.md)
 
