@@ -158,6 +158,7 @@ testers' scripts with their copies. It ran none of these tests. It also checked 
 | `two_slow_nodes_exchange_takeovers.js` | Its limit is 5 s again, on an idle machine. | Stricter |
 | The expected failures in `access_test.cpp`, `forced_recovery_test.cpp` and `import_test.cpp` | They also require the warning or the printed surplus, or have moved to a fixture. | Stricter, or as strict |
 | `replaced_nodes_stay_failed.js`, `unpack_packages.sh`, and the six other scripts that moved to `fixed/` | More expectations or variants, or nothing | Stricter, or as strict |
+| `LocalMinimumTest.RepairTakesAtMostTenSeconds`, after 6e488811 | It passed with [about half of all seeds](bugs/several-cut-shard-links.md), and now requires 5 of 20. | According to another model, the former test was wrong, and the new one is as strict for its fix, without which no seed passes. It can hide a drop from a half to a quarter of the seeds. `LeadersLeaveACutLink` still depends on its one seed. |
 | `MassLoginTest`, `harness/recovery.js`, other fixtures and test files | Shared setup, new functions and new cases | As strict |
 
 ### Copies of the testers' scripts
@@ -203,6 +204,6 @@ Each dropped line has a fix and a test. These have a remainder:
 | Replaced nodes are reported as failed. | [A node without a partition](bugs/replaced-nodes-stay-failed.md#a-second-leader-change) still may be, by reading. | No |
 | A view lacks a teleported object without the flag. | A fenced shard to which a leader has no link sets no flag, by reading. | No |
 
-Two failures of the simulator were seen with earlier versions of the fixes. Neither was traced, and the README has neither: a late private state
+Two failures of the simulator were seen with earlier versions of the fixes. Neither was traced, and the README lists both: a late private state
 with seed 830228 of `RandomFaultsAtLongRoundTripsViolateNoViewPromise`, and an object missing without the flag with seed 19 of
 `ViolateNoPromiseWithRacingUsers/2`. Both pass with the later timing.
