@@ -56,3 +56,13 @@ Other tenants of the host disturbed the second run, and to a lesser degree the t
 of the last run, whose vCPUs waited 1.45 s. Its cause is not traced. In the runs with a wait below 3 s, `frame_round` has a p99 of 34 ms against 19 and 20 ms.
 
 Only the summary lines were kept. They omit the p99 over all samples, the stall of each fault, and the completeness of a passing run.
+
+The release's final code (db5a16d4) then ran alternately with ee7b0b4e, with the same seed. All six runs passed, and no run's vCPUs waited for over 0.8 s.
+So the failed run did not repeat; its cause is still unknown.
+
+| Measure | ee7b0b4e | db5a16d4 |
+|---|---|---|
+| Observer p99, steady, ms | 67.9, 69.2, 67.9 | 68.3, 70.1, 69.2 |
+| Longest stall, ms | 535, 355, 343 | 384, 372, 407 |
+| CPU of all servers, cores | 1.98, 2.07, 2.06 | 2.10, 2.10, 2.05 |
+| `frame_round` p99, ms | 25, 28, 26 | 31, 31, 23 |
