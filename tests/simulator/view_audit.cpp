@@ -101,10 +101,12 @@ std::span<const ViewAudit::Version> ViewAudit::list_versions(ObjectId id, Instan
   const std::vector<Version>& versions = versions_.at(id);
   const auto second = std::ranges::upper_bound(versions, start_time, {}, &Version::time);
   if (second == versions.begin()) return {};
+  // A planted bug that duplicates an object can put `start_time` after `end_time`.
+  const auto end = std::ranges::upper_bound(versions, end_time, {}, &Version::time);
+  if (end == versions.begin()) return {};
   const auto last =
-      std::ranges::find(std::prev(std::ranges::upper_bound(versions, end_time, {}, &Version::time)),
-                        versions.end(), false, &Version::is_in_transit);
-  if (last == versions.end()) return {};
+      std::ranges::find(std::prev(end), versions.end(), false, &Version::is_in_transit);
+  if (last == versions.end() || last < std::prev(second)) return {};
   return {std::prev(second), std::next(last)};
 }
 
