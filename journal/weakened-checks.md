@@ -159,7 +159,7 @@ testers' scripts with their copies. It ran none of these tests. It also checked 
 | The expected failures in `access_test.cpp`, `forced_recovery_test.cpp` and `import_test.cpp` | They also require the warning or the printed surplus, or have moved to a fixture. | Stricter, or as strict |
 | `replaced_nodes_stay_failed.js`, `unpack_packages.sh`, and the six other scripts that moved to `fixed/` | More expectations or variants, or nothing | Stricter, or as strict |
 | `LocalMinimumTest.RepairTakesAtMostTenSeconds`, after 6e488811 | It passed with [about half of all seeds](bugs/several-cut-shard-links.md), and now requires 5 of 20. | According to another model, the former test was wrong, and the new one is as strict for its fix, without which no seed passes. It can hide a drop from a half to a quarter of the seeds. `LeadersLeaveACutLink` still depends on its one seed. |
-| `RandomRecoveryTest`, after 6e488811 | Seed 30 reported as lost a stack that the repair had rightly left merged. An item may now be absent if an equal stack has gained its units. The search for one planted bug starts at seed 98, which finds it. | Justified by the fix of the merged stack. It can hide a lost stack beside an equal one that grew for another reason. |
+| `RandomRecoveryTest`, after 6e488811 | Seed 30 reported as lost a stack that the repair had rightly left merged. An item may now be absent if an equal stack has gained its units. The search for one planted bug starts at seed 98, which finds it. | According to another model, the former oracle was wrong, and the new one is **weaker** than necessary: one gain can excuse several stacks, and so can an unrelated one. The new first seed is justified only by the run time. |
 | `ViewAudit::list_versions`, after 6e488811 | It returns no inverted range, which a planted bug had caused. | As strict, according to another model |
 | `MassLoginTest`, `harness/recovery.js`, other fixtures and test files | Shared setup, new functions and new cases | As strict |
 
