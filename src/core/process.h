@@ -64,6 +64,9 @@ class Environment {
   virtual void consume_cpu(Duration duration) = 0;
   // Reports the work of a script, by which a simulator may advance its clock.
   virtual void record_script_instructions(std::int64_t /*instruction_count*/) {}
+  // Reports to --timing-file that a stage of `slot` has ended now. `name` is a string literal.
+  virtual void record_stage(std::string_view /*name*/, std::uint64_t /*slot*/,
+                            Duration /*duration*/) {}
 };
 
 // All methods run on one thread.

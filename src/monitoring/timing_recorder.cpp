@@ -1,6 +1,7 @@
 #include "monitoring/timing_recorder.h"
 
 #include <fmt/core.h>
+#include <google/protobuf/io/coded_stream.h>
 #include <sched.h>
 
 #include <array>
@@ -8,13 +9,15 @@
 #include <sstream>
 #include <utility>
 
+#include "net/credentials.h"
 #include "protocol/codec/message_fingerprint.h"
 #include "protocol/codec/packed_moves.h"
 
 namespace nimbara {
 namespace {
 
-constexpr Duration write_interval = 233ms;  // Not a multiple of the tick.
+constexpr Duration write_interval = 233ms;    // Not a multiple of the tick.
+constexpr int writes_per_counter_sample = 4;  // A sample makes a system call for each socket.
 constexpr std::uint64_t sampling_divisor = 16;
 // While the file blocks, further entries are dropped.
 constexpr std::size_t max_queued_byte_count = std::size_t{16} << 20U;
@@ -22,6 +25,7 @@ constexpr char inputs_tag = proto::FromReplica::kInputsFieldNumber << 3U | 2U;
 
 struct CpuTicks {
   std::uint64_t stolen_count = 0;
+  std::uint64_t idle_count = 0;
   std::uint64_t total_count = 0;
 };
 
@@ -41,9 +45,30 @@ CpuTicks read_cpu_ticks() {
     for (std::uint64_t& count : counts) fields >> count;
     if (!CPU_ISSET(cpu, &cpus)) continue;
     ticks.stolen_count += counts.back();
+    ticks.idle_count += counts[3] + counts[4];  // Idle, and waiting for I/O.
     ticks.total_count += std::reduce(counts.begin(), counts.end());
   }
   return ticks;
+}
+
+// Returns 0 for an empty message.
+int read_first_field_number(std::string_view message) {
+  google::protobuf::io::CodedInputStream stream(
+      reinterpret_cast<const std::uint8_t*>(message.data()), static_cast<int>(message.size()));
+  return static_cast<int>(stream.ReadTag() >> 3U);
+}
+
+// Replicas of one shard exchange Raft's messages and link probes, which both count as "raft".
+std::string_view get_message_type(Role sender, Role receiver, int field_number) {
+  if (sender == Role::replica && receiver == Role::replica) {
+    const bool is_between_shards = field_number == proto::ToReplica::kShardMessageFieldNumber ||
+                                   field_number == proto::FromReplica::kShardMessageFieldNumber;
+    return is_between_shards ? "shard_message" : "raft";
+  }
+  const auto* envelope =
+      receiver == Role::replica ? proto::ToReplica::descriptor() : proto::FromReplica::descriptor();
+  const auto* field = envelope->FindFieldByNumber(field_number);
+  return field == nullptr ? std::string_view("unknown") : field->name();
 }
 
 }  // namespace
@@ -62,7 +87,13 @@ void TimingRecorder::observe_timer(Duration lateness) {
   queue_entry({"timer", static_cast<std::uint64_t>(to_microseconds(lateness))});
 }
 
-void TimingRecorder::observe_peer_message(std::string_view message) {
+void TimingRecorder::observe_peer_message(Role sender, std::string_view message) {
+  {
+    const std::scoped_lock lock(mutex_);
+    MessageTotals& totals = received_messages_[{sender, read_first_field_number(message)}];
+    ++totals.message_count;
+    totals.byte_count += message.size();
+  }
   if (role_ != Role::simulation || !message.starts_with(inputs_tag)) return;
   queue_entry({.peer_message = std::string(message)});
 }
@@ -70,6 +101,11 @@ void TimingRecorder::observe_peer_message(std::string_view message) {
 void TimingRecorder::observe_player_send(std::string_view message) {
   const std::uint64_t fingerprint = compute_message_fingerprint(message);
   if (fingerprint % sampling_divisor == 0) queue_entry({"message", fingerprint});
+}
+
+void TimingRecorder::observe_stage(std::string_view name, std::uint64_t slot, Duration duration) {
+  const auto duration_us = static_cast<std::uint64_t>(to_microseconds(std::max(duration, {})));
+  queue_entry({.type = "stage:", .first_number = duration_us, .second_number = slot, .name = name});
 }
 
 void TimingRecorder::queue_entry(Entry entry) {
@@ -82,6 +118,7 @@ void TimingRecorder::queue_entry(Entry entry) {
 void TimingRecorder::write_periodically(const std::stop_token& stop_token) {
   std::condition_variable_any stop_condition;
   CpuTicks previous_ticks = read_cpu_ticks();
+  int write_count = 0;
   for (bool is_last_write = false; !is_last_write;) {
     std::unique_lock lock(mutex_);
     is_last_write = stop_condition.wait_for(lock, stop_token, write_interval,
@@ -94,8 +131,12 @@ void TimingRecorder::write_periodically(const std::stop_token& stop_token) {
     if (ticks.total_count > previous_ticks.total_count) {
       write_line({"steal", ticks.stolen_count - previous_ticks.stolen_count,
                   ticks.total_count - previous_ticks.total_count});
+      // The count of iowait can decrease.
+      write_line({"idle", ticks.idle_count - std::min(previous_ticks.idle_count, ticks.idle_count),
+                  ticks.total_count - previous_ticks.total_count});
     }
     previous_ticks = ticks;
+    if (++write_count % writes_per_counter_sample == 0 || is_last_write) write_counters();
     file_.flush();
   }
 }
@@ -113,8 +154,22 @@ void TimingRecorder::write_inputs(const Entry& entry) {
   });
 }
 
+void TimingRecorder::write_counters() {
+  std::unique_lock lock(mutex_);
+  const MessageTable messages = std::exchange(received_messages_, {});
+  lock.unlock();
+  for (const auto& [key, totals] : messages) {
+    const auto [sender, field_number] = key;
+    write_line({fmt::format("received:{}:{}", net::get_role_name(sender),
+                            get_message_type(sender, role_, field_number)),
+                totals.message_count, totals.byte_count});
+  }
+  for (const auto& [name, increase] : counters_.take_increases())
+    write_line({.type = "count:", .first_number = increase, .name = name});
+}
+
 void TimingRecorder::write_line(const Entry& entry) {
-  file_ << fmt::format("{} {} {} {}\n", entry.type,
+  file_ << fmt::format("{}{} {} {} {}\n", entry.type, entry.name,
                        to_microseconds(entry.time.time_since_epoch() + wall_clock_offset_),
                        entry.first_number, entry.second_number);
 }

@@ -100,8 +100,6 @@ std::unique_ptr<Stage> SocketHost::start_stage(const std::string& name,
                                                const ProcessFactory& make_process) {
   HostOptions options = options_;
   options.listen_address.clear();
-  // The stages of a host that accepts players serve them as it does.
-  if (!listener_ || !listener_->get_address().is_websocket) options.observer = nullptr;
   const auto loop = std::make_shared<EventLoop>(
       LoopOptions{.player_writer_count = loop_.player_writers.get_thread_count(),
                   .player_read_interval = loop_.poller.get_batch_interval()});
@@ -329,10 +327,13 @@ void SocketHost::run_in_background(WorkQueue queue, std::function<void()> work,
                                    std::function<void()> completion) {
   auto& work_queue = work_queues_.at(to_number(queue));
   if (!work_queue) work_queue = std::make_unique<asio::thread_pool>(1);
-  asio::post(*work_queue, [this, pool = work_queue.get(), work = std::move(work),
+  asio::post(*work_queue, [this, queue, pool = work_queue.get(), work = std::move(work),
                            completion = std::move(completion)]() mutable {
     try {
+      const Instant start_time = Instant::clock::now();
       work();
+      if (queue == WorkQueue::log_writes)
+        record_stage("disk_write", 0, Instant::clock::now() - start_time);
     } catch (...) {
       pool->stop();  // A later job must not succeed after a failed write or sync.
       completion = [error = std::current_exception()] { std::rethrow_exception(error); };
@@ -343,6 +344,10 @@ void SocketHost::run_in_background(WorkQueue queue, std::function<void()> work,
       if (completion) completion();
     });
   });
+}
+
+void SocketHost::record_stage(std::string_view name, std::uint64_t slot, Duration duration) {
+  if (options_.observer != nullptr) options_.observer->observe_stage(name, slot, duration);
 }
 
 Duration SocketHost::get_cpu_time() { return get_thread_cpu_time(); }
@@ -367,7 +372,7 @@ void SocketHost::handle_message(ConnectionId id, Role peer_role, std::string_vie
   if (process_ == nullptr) return;
   request_poll();
   if (options_.observer != nullptr && peer_role != Role::player) {
-    options_.observer->observe_peer_message(message);
+    options_.observer->observe_peer_message(peer_role, message);
   }
   process_->handle_message(id, message);
 }

@@ -88,6 +88,7 @@ class SocketHost final : public Host,
                          std::function<void()> completion) override;
   [[nodiscard]] Duration get_cpu_time() override;
   void consume_cpu(Duration duration) override;
+  void record_stage(std::string_view name, std::uint64_t slot, Duration duration) override;
 
   // Polls the process, writes what it sent and schedules the next poll.
   void poll();

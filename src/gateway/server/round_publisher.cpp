@@ -160,6 +160,9 @@ void RoundPublisher::finish_round() {
   if (round_->new_slot_count == 0) return;
   stage_timers_.record_duration(proto::STAGE_FRAME_WAIT, start_time_ - round_->first_step_time);
   stage_timers_.record_duration(proto::STAGE_FRAME_ROUND, end_time - start_time_);
+  const std::uint64_t slot = to_number(round_->slot);
+  context_.environment.record_stage("frame_wait", slot, start_time_ - round_->first_step_time);
+  context_.environment.record_stage("frame_round", slot, end_time - start_time_);
 }
 
 }  // namespace nimbara::gateway

@@ -230,10 +230,13 @@ void LeaderService::record_step_stages(const proto::Record& record, Instant now)
   // A node chooses the slot, so the product may not fit a Duration.
   const double slot_start_s =
       std::min(step_s * static_cast<double>(header.slot()), to_seconds(proposal_time));
-  stage_timers_.record_duration(proto::STAGE_STEP, proposal_time - from_seconds(slot_start_s));
-  stage_timers_.record_duration(
-      proto::STAGE_COMMIT,
-      std::chrono::microseconds{proposer_.get_world_time_us(now)} - proposal_time);
+  const Duration step_time = proposal_time - from_seconds(slot_start_s);
+  const Duration commit_time =
+      std::chrono::microseconds{proposer_.get_world_time_us(now)} - proposal_time;
+  stage_timers_.record_duration(proto::STAGE_STEP, step_time);
+  stage_timers_.record_duration(proto::STAGE_COMMIT, commit_time);
+  environment_.record_stage("step", header.slot(), step_time);
+  environment_.record_stage("commit", header.slot(), commit_time);
 }
 
 bool LeaderService::admit_proposal(ConnectionId connection) {

@@ -365,6 +365,9 @@ void Partition::finish_step() {
   writer_.get_batch().mutable_header()->set_unsaved_postponement_us(
       to_microseconds(scripts_.get_timers().get_unsaved_postponement()));
   window_.record_step(writer_.send_batch(proto::BATCH_STEP, slot), start_time);
+  context_.environment.record_stage(
+      "node_step", to_number(slot),
+      context_.environment.get_time() - context_.get_start_time(slot));
   scripts_.get_presence().record_zone_changes();
   scheduler_.record_step_cost(context_.environment.get_time() - start_time + handler_cost);
   refresh_changed_roots();

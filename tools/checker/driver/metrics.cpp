@@ -500,6 +500,7 @@ void Metrics::summarize_run(Report& report) const {
   summarize_checkpoints(report);
   summarize_faults(report);
   summarize_resources(report);
+  summarize_stalls(report);
   for (auto& [name, value] : values) add_metric(report.metrics, name, value.get());
 }
 
@@ -518,6 +519,32 @@ void Metrics::summarize_resources(Report& report) const {
     }
     add_metric(values, "cpu_cores",
                reduce_samples(select_samples(Series::cpu_seconds, query), Reduction::ratio));
+  }
+}
+
+void Metrics::summarize_stalls(Report& report) const {
+  constexpr std::size_t max_stall_count = 5;
+  Selection samples = select_samples(Series::stall, {.scope = Scope::all});
+  while (!samples.empty() && report.longest_stalls.size() < max_stall_count) {
+    const Sample sample = **std::ranges::max_element(samples, {}, &Sample::value);
+    const double end_s = sample.time_s + sample.value / 1e3;
+    std::erase_if(samples, [&](const Sample* other) {
+      return other->time_s <= end_s && other->time_s + other->value / 1e3 >= sample.time_s;
+    });
+    const ClientHistory& client = *context_.find_client(sample.subject)->history;
+    Stall& stall = report.longest_stalls.emplace_back(
+        Stall{sample.time_s, sample.value, to_number(client.character),
+              sample.category == 0 ? "own_update" : get_class_name(sample.category),
+              sample.is_steady ? "" : "a fault affects it; "});
+    for (const ConnectionEvent& event : client.connection_events) {
+      const double time_s = context_.get_run_time_s(event.time);
+      if (event.type != ConnectionEventType::gateway_switched || time_s < sample.time_s ||
+          time_s > end_s) {
+        continue;
+      }
+      stall.cause += fmt::format("switch to gateway-{} ({}); ", event.gateway_index, event.detail);
+      break;
+    }
   }
 }
 

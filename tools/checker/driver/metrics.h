@@ -37,6 +37,7 @@ class Metrics {
   void summarize_checkpoints(Report& report) const;
   void summarize_faults(Report& report) const;
   void summarize_resources(Report& report) const;
+  void summarize_stalls(Report& report) const;
 
   const RunContext& context_;
   const SampleSet& samples_;

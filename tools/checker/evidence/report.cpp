@@ -84,6 +84,30 @@ std::string format_criterion(const CriterionResult& criterion) {
                      format_number(criterion.value), limits, criterion.filters);
 }
 
+std::string format_figures(const Table& table) {
+  constexpr std::size_t min_column_width = 8;
+  std::size_t name_width = 0;
+  for (const Table::Row& row : table.rows) name_width = std::max(name_width, row.name.size());
+  const auto format_line = [&](const std::string& name, const auto& format_cell) {
+    std::string line = fmt::format("  {:<{}}", name, name_width);
+    for (std::size_t index = 0; index < table.columns.size(); ++index) {
+      line += fmt::format(" {:>{}}", format_cell(index),
+                          std::max(min_column_width, table.columns[index].size()));
+    }
+    return line + '\n';
+  };
+  std::string text = fmt::format("\n{}\n", table.title) +
+                     format_line("", [&](std::size_t index) { return table.columns[index]; });
+  for (const Table::Row& row : table.rows) {
+    text += format_line(row.name, [&](std::size_t index) -> std::string {
+      const std::optional<double> value = row.values.at(index);
+      if (!value) return "-";
+      return std::abs(*value) < 10 ? fmt::format("{:.2f}", *value) : format_number(value);
+    });
+  }
+  return text;
+}
+
 }  // namespace
 
 std::vector<std::string> list_violations(const Report& report) {
@@ -133,6 +157,22 @@ std::string format_json(const Report& report) {
   for (const MetricValues& values : report.resources) {
     root["resources"].push_back(add_values(Json::object(), values));
   }
+  root["longest_stalls"] = Json::array();
+  for (const Stall& stall : report.longest_stalls) {
+    root["longest_stalls"].push_back({{"start_s", stall.start_s},
+                                      {"duration_ms", make_number(stall.duration_ms)},
+                                      {"character", stall.character},
+                                      {"subject", stall.subject},
+                                      {"cause", stall.cause}});
+  }
+  root["tables"] = Json::object();
+  for (const Table& table : report.tables) {
+    for (const Table::Row& row : table.rows) {
+      for (std::size_t index = 0; index < table.columns.size(); ++index)
+        root["tables"][table.title][row.name][table.columns[index]] =
+            make_number(row.values[index]);
+    }
+  }
   return root.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
 }
 
@@ -148,6 +188,13 @@ std::string format_table(const Report& report) {
   if (!report.processes.empty()) text += "\nProcesses\n";
   for (const auto& [name, values] : report.processes) {
     text += fmt::format("  {:<14}{}\n", name, format_values(values));
+  }
+  for (const Table& table : report.tables) text += format_figures(table);
+  if (!report.longest_stalls.empty()) text += "\nLongest stalls\n";
+  for (const Stall& stall : report.longest_stalls) {
+    text += fmt::format("  {} ms at {:.2f} s, {} of character {}: {}\n",
+                        format_number(stall.duration_ms), stall.start_s, stall.subject,
+                        stall.character, stall.cause);
   }
   if (!report.resources.empty()) text += "\nResources over time\n";
   for (const MetricValues& values : report.resources)

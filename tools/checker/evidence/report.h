@@ -40,6 +40,28 @@ struct FaultResult {
   MetricValues metrics;
 };
 
+// A wait of one player, in the sense of stall_max_ms.
+struct Stall {
+  double start_s = 0;  // Since the start of the load.
+  double duration_ms = 0;
+  std::uint64_t character = 0;
+  std::string subject;  // An action class, "move" or "own_update".
+  // An injected fault or a gateway switch of the player, if the clients' evidence shows one.
+  // The servers' timing files add the slowest stage.
+  std::string cause;
+};
+
+// Figures that no criterion can name.
+struct Table {
+  struct Row {
+    std::string name;
+    std::vector<std::optional<double>> values;  // One per column.
+  };
+  std::string title;
+  std::vector<std::string> columns;
+  std::vector<Row> rows;
+};
+
 struct Report {
   RunVerdict verdict = RunVerdict::inconclusive;
   std::vector<std::string> errors;  // Crashes of servers, and what ended the run early.
@@ -50,6 +72,8 @@ struct Report {
   std::vector<CriterionResult> criteria;
   std::vector<FaultResult> faults;
   std::vector<MetricValues> resources;  // Peak sizes and mean CPU use in consecutive periods.
+  std::vector<Stall> longest_stalls;    // Longest first; no two overlap.
+  std::vector<Table> tables;            // Where the time goes, from the servers' timing files.
 };
 
 // Returns one line per detailed violation, each starting with its promise: "P4: ...".
