@@ -8,6 +8,7 @@ The [manual](../docs) describes the present.
 ## Goals and comparisons
 
 - [Prior art](prior-art.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 - [10,000 players on one shard](ten-thousand-players.md)
 - [A mass login on one shard](mass-login.md)
 - [The baseline, and the goals that it misses](baseline.md)

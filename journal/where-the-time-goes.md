@@ -1,0 +1,83 @@
+# Where the time goes at full size
+
+The main job is a player's input, from its send until a nearby player has the saved result. Every report has
+[the tables](../docs/internals/scenarios.md#where-the-time-goes) from which this file is made.
+
+## Release 0.6.0
+
+82638e3d ran `one_shard_10x.toml` as a rehearsal, with TLS, `--sessions-per-thread=400` and no faults. For 30,000 players it was
+scaled at equal density, with 3,000 in the plaza. The machines were shared cloud VMs, taken as they came, with a round trip of 2 ms and
+an MTU of 60,000. Their network is tunnelled through their own cores, and their processors differ by up to 2 times. Each load machine
+had 400 bots. These are all four runs, and **all fail**.
+
+| | Run 1 | Run 2 | Run 3 | Run 4 |
+|---|---|---|---|---|
+| Players; shards; seed | 10,000; 1; 9101 | 10,000; 1; 9102 | 10,000; 4; 9103 | 30,000; 6; 9104 |
+| Machines × vCPUs: replicas; gateways; nodes | 3×8; 12×8; 6×4 | The same | The same | 9×8; 36×8; 18×4 |
+| Login p99, s | Over 15; the setup timed out | 16.8 | 22.5 | Spread over 90 s; not checked |
+| Observer p99 of the worst class, ms | | 219 | 366 | Collapsed |
+| View completeness; lowest clock rate | | 0.9952; 0.991 | 0.9820; 0.993 | |
+| Longest stall, ms | | 1,488 | 1,514 | Outboxes waited 11 to 13 s |
+| Gateway switches in 40 s | | 5,250 | 3,623 | |
+| Cores: gateways; replicas; nodes | | 23.5; 3.0; 2.6 | 28.7; 5.8; 2.9 | 98; 12; 12 |
+| Bots' lag p99, ms | | 6.4 | 3.0 | |
+
+### The limit
+
+The limit is a **p99 of about 61 ms, and a median of 36**. It is the sum of the wait for the tick (49.5 at the p99, 25 at the median), six
+one-way hops and a replication round trip (8), one sync (0.5), stepping and applying the players (1), and 833 frames of 22 µs on a
+gateway's 8 cores (2.3). Run 2 took **219 ms, or 3.6 times the limit**, and its moves' median was 97 ms.
+
+| Phase, ms | Limit | Median | p99 |
+|---|---|---|---|
+| An action, from its client to its node | 3 | 16.8 | 56.3 |
+| `step` | 1.5 | 6.0 | 17.9 |
+| `commit` | 3 | 11.1 | 202 |
+| `frame_wait`, which overlaps `commit` | 0 | 11.1 | 25.3 |
+| `frame_round` | 2.3 | 7.2 | 31.4 |
+| A frame, from its gateway to its client | 1 | 5.2 | 27.0 |
+
+That release counted the four server stages from the leader's election, so their p99 includes the logins.
+
+| Milliseconds after the slot's start, in the median slot | Half of the gateways | 90% | The last |
+|---|---|---|---|
+| First message to a client | 22 | 28 | 32 |
+| Last message | 59 | 65 or more | 65 or more |
+
+These come from sampled messages, which include heartbeats. One slot's sends ran into the next one's, so they don't show the tail.
+
+| Role | vCPUs | Computing | In the kernel | Tunnel and other | Stolen | Idle | Also |
+|---|---|---|---|---|---|---|---|
+| Gateways | 96 | 18% | 6% | 20% | 3% | 53% | Busiest threads 0.39 to 0.70; 31,000 packets/s each, for 16,700 frames |
+| Leader | 8 | 16% | 6% | 17% | 4% | 57% | Apply 0.74, feed 0.47, relay 0.27; 22,700 packets/s; disk 11% busy |
+| Followers | 16 | 6% | 2% | 2% | 0 | 90% | Apply 0.38 and 0.46 |
+| Nodes | 24 | 10% | 1% | 6% | 2% | 81% | Busiest 0.36 |
+
+**The machines mostly waited, for a chain of single threads.** Every batch passes an apply thread that was 74% busy. The leader sent
+about 20 packets per peer and slot, to about 40 gateway threads and 12 nodes, and logged 130 entries per slot for 40 partitions. A follower
+spent 20 ms per slot, although only 0.2% of the steps change a velocity. **The last gateways were last because they had more work:** the
+three of the plaza sent 50 to 81 MB/s, and the others 8 to 34. Steal was at most 7%. Of the 5,250 switches, 2,700 were between threads.
+
+The logins stalled for 10 s, with the leader's apply thread at 100% and the followers nearly idle.
+
+### What broke at 30,000
+
+| Apply threads, share of a core | During the logins | From their last third | Under input |
+|---|---|---|---|
+| Leader of shard 0 | 0.55 to 0.65 | 0.7 to 0.96 | 0.92 |
+| The other five leaders | 0.35 to 0.45 | 0.45 to 0.50 | 0.85 to 0.92 |
+| Followers | 0.2 to 0.3 | 0.1 to 0.25 | 0.1 to 0.2 |
+
+Shard 0 saturated before any input, and the others followed within seconds of the first actions. The followers' load fell, so the leaders
+were busy with repeated requests and not with the log. The rehearsal did not scale either: it sent 269 MB to each of 138 machines, and
+ended without a check after it had collected 15 GB.
+
+## How the tables are measured
+
+| Option | Result |
+|---|---|
+| The leader's histograms in `nimbara status`, as before | They start at the election, so a mass login sets their p99, and a new leader loses them. They have no slot, and so no tail. |
+| A script on each machine that reads `/proc` and infers slots from sampled messages | It gave the tables above. It needs Python, can't separate two slots whose sends overlap, and has no message types. |
+| **Each server writes its stages, with their slots, and its own counters to its timing file** | Chosen. The same code serves one machine and a rehearsal, a killed process keeps its figures, and packets are per process, from `TCP_INFO`. |
+
+A stall's cause is the stage of any server that overlaps it most. The files don't name a player's gateway and node, so that can be a coincidence.
