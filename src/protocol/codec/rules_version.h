@@ -11,6 +11,6 @@ namespace nimbara {
 inline constexpr std::uint32_t newest_rules_version = 6;
 
 // A replica refuses any peer with another version. Raise it together with newest_rules_version.
-inline constexpr std::uint32_t peer_protocol_version = 5;
+inline constexpr std::uint32_t peer_protocol_version = 6;
 
 }  // namespace nimbara
