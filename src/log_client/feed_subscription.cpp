@@ -87,8 +87,14 @@ std::uint64_t FeedSubscription::request_answer() {
   return last_request_ + 1;
 }
 
-bool FeedSubscription::has_imported_group(ShardId source, std::uint64_t sequence) const {
-  return sequence == 0 || std::ranges::any_of(imported_groups_.ranges(), [&](const auto& range) {
+std::uint64_t FeedSubscription::take_empty_request() {
+  if (!is_answer_requested_ || !changed_topics_.empty() || reset_request_ == 0) return 0;
+  is_answer_requested_ = false;
+  return ++last_request_;
+}
+
+bool contains_group(const proto::ImportedGroups& groups, ShardId source, std::uint64_t sequence) {
+  return sequence == 0 || std::ranges::any_of(groups.ranges(), [&](const auto& range) {
            return ShardId{range.source_shard()} == source && range.first_sequence() <= sequence &&
                   sequence <= range.last_sequence();
          });

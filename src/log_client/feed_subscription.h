@@ -32,6 +32,11 @@ struct Topic {
 [[nodiscard]] Topic from_proto(const proto::Topic& message);
 [[nodiscard]] proto::Topic to_proto(const Topic& topic);
 
+// Returns whether `groups` has the one that `source` sealed with `sequence`. True for 0, which
+// stands for an unknown sequence.
+[[nodiscard]] bool contains_group(const proto::ImportedGroups& groups, ShardId source,
+                                  std::uint64_t sequence);
+
 class FeedSubscription {
  public:
   // No update precedes `minimum_index`, unless a forced recovery has followed `term`.
@@ -44,6 +49,10 @@ class FeedSubscription {
   void flush_subscriptions();
   // Makes the next flush send a Subscribe even without changes. Returns its request number.
   [[nodiscard]] std::uint64_t request_answer();
+  // If the next flush would send a Subscribe without changes, returns its number, which the caller
+  // must send as Inputs.feed_request instead. Otherwise returns 0.
+  [[nodiscard]] std::uint64_t take_empty_request();
+  [[nodiscard]] std::uint64_t get_answered_request() const { return answered_request_; }
   [[nodiscard]] bool has_topic(const Topic& topic) const { return topics_.contains(topic); }
   // Returns the number of topics that have a reference.
   [[nodiscard]] std::size_t get_topic_count() const { return topic_count_; }
@@ -75,9 +84,13 @@ class FeedSubscription {
   [[nodiscard]] LogIndex get_record_index() const { return record_index_; }
   // Returns the term of the leader at the latest resubscribe.
   [[nodiscard]] Term get_term() const { return term_; }
-  // Returns whether the shard had imported the group that `source` sealed with `sequence`, at
-  // get_index. True for 0, which stands for an unknown sequence.
-  [[nodiscard]] bool has_imported_group(ShardId source, std::uint64_t sequence) const;
+  // Returns the groups that the shard had imported at get_index.
+  [[nodiscard]] const proto::ImportedGroups& get_imported_groups() const {
+    return imported_groups_;
+  }
+  [[nodiscard]] bool has_imported_group(ShardId source, std::uint64_t sequence) const {
+    return contains_group(imported_groups_, source, sequence);
+  }
 
  private:
   struct TopicState {

@@ -228,13 +228,13 @@ Instant LogLink::report_silence(Instant now) {
   return *silence_warning_time_;
 }
 
-std::optional<LogIndex> LogLink::find_surviving_index(Term earlier_term) const {
-  if (earlier_term == Term{} ||
-      !has_recovery_between(to_number(earlier_term), to_number(leader_term_)))
+std::optional<LogIndex> find_surviving_index(const RecoveryList& recoveries, Term earlier_term,
+                                             Term term) {
+  if (earlier_term == Term{} || !has_recovery_between(to_number(earlier_term), to_number(term)))
     return std::nullopt;
   const auto recovery = std::ranges::find_if(
-      recoveries_, [&](const auto& entry) { return Term{entry.term()} > earlier_term; });
-  return LogIndex{recovery == recoveries_.end() ? 0 : recovery->previous_record().index()};
+      recoveries, [&](const auto& entry) { return Term{entry.term()} > earlier_term; });
+  return LogIndex{recovery == recoveries.end() ? 0 : recovery->previous_record().index()};
 }
 
 void LogLink::handle_leader_status(ConnectionId connection, const proto::LeaderStatus& status) {

@@ -16,6 +16,13 @@ namespace nimbara {
 // Returns the serialized first message of a connection to a replica.
 [[nodiscard]] std::string make_peer_hello();
 
+using RecoveryList = google::protobuf::RepeatedPtrField<proto::LogLineage::Recovery>;
+
+// Returns the index up to which the log of the leader of `term`, with these `recoveries`, has the
+// saved records of `earlier_term`, or nothing if no forced recovery lies between the two terms.
+[[nodiscard]] std::optional<LogIndex> find_surviving_index(const RecoveryList& recoveries,
+                                                           Term earlier_term, Term term);
+
 // Dials and redials all replicas, learns new addresses, and tracks the leader. The owning Process
 // forwards the events of connections for which owns_connection is true.
 class LogLink {
@@ -43,9 +50,11 @@ class LogLink {
   [[nodiscard]] bool is_revoked() const { return is_revoked_; }
   // Returns the term of the latest leader; 0 before the first.
   [[nodiscard]] Term get_leader_term() const { return leader_term_; }
-  // Returns the index up to which the latest leader's log has the saved records of `earlier_term`,
-  // or nothing if no forced recovery lies between the two terms.
-  [[nodiscard]] std::optional<LogIndex> find_surviving_index(Term earlier_term) const;
+  // Both describe the latest leader's log.
+  [[nodiscard]] const RecoveryList& get_recoveries() const { return recoveries_; }
+  [[nodiscard]] std::optional<LogIndex> find_surviving_index(Term earlier_term) const {
+    return nimbara::find_surviving_index(recoveries_, earlier_term, leader_term_);
+  }
   // Returns true once for each new leader or new connection to it. Whatever was sent before may be
   // lost, so the caller attaches, subscribes and resends. Call it after each handle_message.
   [[nodiscard]] bool take_leader_change();
@@ -103,7 +112,7 @@ class LogLink {
   ConnectionId leader_connection_{};
   Term leader_term_{};
   std::vector<std::string> member_addresses_;  // As the latest leader has listed them.
-  google::protobuf::RepeatedPtrField<proto::LogLineage::Recovery> recoveries_;  // Likewise.
+  RecoveryList recoveries_;                    // Likewise.
   bool has_leader_changed_ = false;
   bool is_presence_reported_ = true;
   bool is_revoked_ = false;

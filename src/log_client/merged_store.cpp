@@ -77,35 +77,6 @@ void MergedStore::drop_shard(ShardId shard) {
 
 void MergedStore::prune_removals() { old_removed_epochs_ = std::exchange(removed_epochs_, {}); }
 
-std::optional<ShardId> MergedStore::get_source(ObjectIndex index) const {
-  if (!is_merging_) {
-    return !departures_.empty() && departures_.contains(index) ? std::nullopt
-                                                               : std::optional(ShardId{});
-  }
-  const std::uint16_t source = origins_[index].source;
-  return source == no_source ? std::nullopt : std::optional(ShardId{source});
-}
-
-std::uint64_t MergedStore::get_origin_key(ObjectIndex index) const {
-  if (const std::optional<ShardId> source = get_source(index)) return to_number(*source);
-  const auto& [departure, update_number] = departures_.at(index);
-  if (departure.sequence == 0) return no_source + update_number;
-  // The members of a sealed group may arrive with the snapshots of different cells.
-  return ~((departure.sequence * max_shard_count + to_number(departure.source)) * max_shard_count +
-           to_number(departure.destination));
-}
-
-bool MergedStore::has_private_state(const Object& holder) const {
-  const ObjectIndex index = get_store().get_index(holder);
-  if (!is_merging_) return get_source(index).has_value();
-  return origins_[index].has_private_state && !taken_items_.contains(holder.id);
-}
-
-bool MergedStore::has_controller_sections(const Object& root) const {
-  return has_private_state(root) ||
-         (is_merging_ && origins_[get_store().get_index(root)].is_lent_with_controller_sections);
-}
-
 const Object* MergedStore::find_object(ObjectId id, ShardId source) const {
   const Object* object = get_store().find(id);
   return object != nullptr && get_source(get_store().get_index(*object)) == source ? object

@@ -11,21 +11,13 @@
 #include <vector>
 
 #include "log_client/feed_mirror.h"
+#include "log_client/origin_table.h"
 
 namespace nimbara {
 
 // The const methods are thread-safe.
-class MergedStore {
+class MergedStore : public OriginTable {
  public:
-  // How a root lost its source. It has reached, or will reach, `destination` at `epoch` or above.
-  struct Departure {
-    ShardId source{};
-    ShardId destination{};
-    Epoch epoch{};
-    std::uint64_t sequence =
-        0;  // SealedGroup.sequence; 0 unless the stored copy is the sealed one.
-  };
-
   // Called for roots, after the store has changed.
   class Listener {
    public:
@@ -49,10 +41,6 @@ class MergedStore {
   // Call it before the first update of a city with several shards. Otherwise the store copies the
   // feed of shard 0, and the listener learns only of the roots that it retains.
   void enable_merging() { is_merging_ = true; }
-  // Returns false if get_origin_key is equal for all roots.
-  [[nodiscard]] bool may_have_several_origins() const {
-    return is_merging_ || !departures_.empty();
-  }
   // Returns false if `subscription` rejects the update.
   bool apply_update(ShardId shard, FeedSubscription& subscription, const proto::FeedUpdate& update);
   // For a root that has left its source without a departure in that feed.
@@ -66,34 +54,14 @@ class MergedStore {
   void prune_removals();
 
   [[nodiscard]] const ObjectStore& get_store() const { return store_.get_store(); }
-  [[nodiscard]] std::optional<ShardId> get_source(ObjectIndex index) const;
-  // For a root without a source.
-  [[nodiscard]] const Departure& get_departure(ObjectIndex index) const {
-    return departures_.at(index).departure;
+  [[nodiscard]] bool has_private_state(const Object& holder) const {
+    return OriginTable::has_private_state(get_store().get_index(holder), holder.id);
   }
-  // Equal for two roots with the same source, or that lost their source together.
-  [[nodiscard]] std::uint64_t get_origin_key(ObjectIndex index) const;
-  // Returns false while a followed holder has only the copy from a cell topic of its new shard.
-  // That copy lacks the controller sections, and its contents are unspecified. Also false while
-  // another shard's feed has taken an item from it, and its own feed hasn't reported that yet, and
-  // after a snapshot that lacks it. A lent root keeps the contents that it had before the loan, if
-  // the store had them.
-  [[nodiscard]] bool has_private_state(const Object& holder) const;
-  // Like has_private_state, but also true for a lent root of which only the contents are missing.
-  [[nodiscard]] bool has_controller_sections(const Object& root) const;
+  [[nodiscard]] bool has_controller_sections(const Object& root) const {
+    return OriginTable::has_controller_sections(get_store().get_index(root), root.id);
+  }
 
  private:
-  static constexpr std::uint16_t no_source = UINT16_MAX;
-  struct Origin {
-    std::uint16_t source = no_source;
-    bool has_private_state = false;
-    bool is_lent_with_controller_sections = false;
-  };
-  struct StoredDeparture {
-    Departure departure;
-    std::uint64_t update_number = 0;  // update_count_ at that time.
-  };
-
   [[nodiscard]] const Object* find_object(ObjectId id, ShardId source) const;
   [[nodiscard]] Epoch get_known_epoch(ObjectId id) const;
   [[nodiscard]] bool is_outdated(const proto::Object& root) const;
@@ -118,16 +86,10 @@ class MergedStore {
 
   MirrorStore store_;
   Listener& listener_;
-  bool is_merging_ = false;
-  std::vector<Origin> origins_;  // By ObjectIndex. Empty unless is_merging_.
-  // Valid for the roots without a source. Unless is_merging_, it has no other entries.
-  HashMap<ObjectIndex, StoredDeparture> departures_;
   std::uint64_t update_count_ = 0;
   // The last epochs of removed roots, so that a late feed can't bring back an older state.
   HashMap<ObjectId, Epoch> removed_epochs_;
   HashMap<ObjectId, Epoch> old_removed_epochs_;
-  // By holder: the items that its source still lists in it, but that the store has newer elsewhere.
-  std::multimap<ObjectId, ObjectId> taken_items_;
 };
 
 }  // namespace nimbara

@@ -15,13 +15,19 @@ constexpr char inputs_tag = proto::ToReplica::kInputsFieldNumber << 3U | 2U;
 void InputRelay::handle_message(ConnectionId connection, std::string_view bytes) {
   receive_messages();
   proto::ToReplica message;
-  if (!queues_ || !admitted_connections_.contains(connection) || !bytes.starts_with(inputs_tag) ||
-      bytes.size() > max_session_record_byte_count ||
+  if (!bytes.starts_with(inputs_tag) || bytes.size() > max_session_record_byte_count ||
       !message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
       !message.has_inputs()) {
     return forward_request(connection, std::string(bytes));
   }
   proto::Inputs& inputs = *message.mutable_inputs();
+  if (inputs.feed_request() != 0) {
+    proto::ToReplica request;
+    request.mutable_subscribe()->set_request(inputs.feed_request());
+    forward_request(connection, request.SerializeAsString());
+  }
+  if (!queues_ || !admitted_connections_.contains(connection))
+    return forward_request(connection, std::string(bytes));
   if (inputs.has_send_time_ns() &&
       environment_.get_queued_byte_count(connection) <= max_peer_queue_byte_count_) {
     for (const proto::FromReplica& reply :
