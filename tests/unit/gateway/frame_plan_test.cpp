@@ -5,7 +5,7 @@
 namespace nimbara::gateway {
 namespace {
 
-TEST(FramePlanTest, LatePartitionDoesNotRepeatOuterTiersOfOtherObjects) {
+TEST(FramePlanTest, LateStepRepeatsOnlyTheTurnsOfItsSlot) {
   ViewPolicy policy;
   policy.mid_period = policy.discovery_period = 4;
   policy.far_period = 8;
@@ -13,8 +13,8 @@ TEST(FramePlanTest, LatePartitionDoesNotRepeatOuterTiersOfOtherObjects) {
     const Round round{
         .slot = Slot{slot}, .due_slots = {Slot{slot}, Slot{slot - 1}}, .new_slot_count = 1};
     const FramePlan plan = make_frame_plan(policy, round, /*phase=*/0);
-    EXPECT_EQ(plan.mid_rows >= RowSelection::late, slot % 4 <= 1) << slot;
-    EXPECT_EQ(plan.mid_rows == RowSelection::all, slot % 4 == 0) << slot;
+    EXPECT_EQ(plan.mid_rows == RowSelection::all, slot % 4 <= 1) << slot;
+    EXPECT_EQ(plan.far_rows == RowSelection::all, slot % 8 <= 1) << slot;
     EXPECT_TRUE(plan.has_near_set) << slot;
   }
 }
