@@ -1,5 +1,7 @@
 #include "gateway/connection/frame_publisher.h"
 
+#include "protocol/codec/partition_map.h"
+
 namespace nimbara::gateway {
 namespace {
 
@@ -100,8 +102,29 @@ bool FramePublisher::needs_notice(const Round& round) const {
          });
 }
 
+bool FramePublisher::may_lack_near_step(const Round& round) const {
+  const auto& [shard, id, area] = round.stepped_partition;
+  if (!is_established_ || sent_step_count_ >= round.step_number || !is_showing_shard(shard))
+    return false;
+  const Object* character = lookup_.find_character();
+  if (character == nullptr) return false;
+  // A spectator's viewpoint is elsewhere, and an action may have moved the group to a distant
+  // owner.
+  if (can_spectate_ ||
+      (shard == lookup_.get_shard() && context_.feeds.world.get_last_partition(*character) == id)) {
+    return true;
+  }
+  const ViewPolicy& policy = context_.definition.get_policy();
+  const double radius = std::ldexp(policy.near_radius + policy.near_margin, view_unit_shift);
+  return area.contains(character->pose.position,
+                       static_cast<std::int64_t>(radius) + handoff_margin);
+}
+
 bool FramePublisher::needs_round(const Round& round) const {
   if (round.type == Round::Type::notice) return needs_notice(round);
+  if (is_established_ && std::ranges::count(round.omitted_shards, lookup_.get_shard()) > 0)
+    return false;
+  if (round.type == Round::Type::partition) return may_lack_near_step(round);
   const bool is_served = early_slot_ == round.slot;
   if (round.type == Round::Type::early) {
     return is_established_ && !is_served &&
@@ -188,6 +211,11 @@ std::optional<FramePlan> FramePublisher::plan_frame(const Round& round, const Ob
     if (round.type == Round::Type::early) early_slot_ = round.slot;
     const ViewPolicy& policy = context_.definition.get_policy();
     FramePlan plan = make_frame_plan(policy, round, view_phase_);
+    // The rounds that omitted the session may have had its turns.
+    if (std::ranges::count(round.resumed_shards, lookup_.get_shard()) > 0) {
+      plan.has_tile_updates = true;
+      plan.mid_rows = plan.far_rows = RowSelection::all;
+    }
     // Entries are overdue, and the client may be congested again before its phase selects them.
     plan.has_tile_updates |=
         (round.new_slot_count > 0 || round.type == Round::Type::early) && are_entries_overdue();
@@ -229,6 +257,7 @@ void FramePublisher::send_frame(FramePlan plan, const Object& character, FrameSc
   plan.may_lack_objects = are_entries_overdue() || spectator_.is_awaiting_target() ||
                           !subscription_.list_awaited_shards(viewpoint_->pose).empty() ||
                           positions_.is_any_feed_behind(subscription_.get_shards(), now);
+  if (plan.has_near_set) sent_step_count_ = context_.feeds.scheduler.get_step_count();
   view_.write_frame(scratch.workspace, plan, character, *viewpoint_, frame);
   if (plan.is_first_frame && !is_resumed_ && !context_.feeds.world.has_private_state(character))
     private_view_.write_lent_character(character, frame);

@@ -69,6 +69,7 @@ class FramePublisher {
   [[nodiscard]] bool must_await_cells();
   [[nodiscard]] bool are_entries_overdue() const;
   [[nodiscard]] bool needs_notice(const Round& round) const;
+  [[nodiscard]] bool may_lack_near_step(const Round& round) const;
   [[nodiscard]] std::optional<FramePlan> plan_frame(const Round& round, const Object& character,
                                                     Instant now);
   void send_frame(FramePlan plan, const Object& character, FrameScratch& scratch, Instant now);
@@ -88,6 +89,7 @@ class FramePublisher {
   std::uint64_t view_phase_ = 0;       // Sessions of equal phase get outer tiers in the same slots.
   std::uint64_t postponed_slot_count_ = 0;  // Since the latest planned tile updates.
   std::uint64_t feed_gap_count_ = 0;        // RoundScheduler::get_gap_count at the latest round.
+  std::uint64_t sent_step_count_ = 0;  // RoundScheduler::get_step_count at the latest near set.
   // The slot of the latest early round that has served the session.
   Slot early_slot_{};
   std::uint64_t sent_world_field_change_count_ = 0;

@@ -70,15 +70,13 @@ void LogDispatcher::advance_sessions(Instant now) {
 
 void LogDispatcher::handle_update(ShardFeed& feed, const proto::FeedUpdate& update, Instant now) {
   if (update.has_definition()) install_definition(update.definition());
-  RoundScheduler& scheduler = context_.feeds.scheduler;
   feed.monitor.record_update(now);
   // Coalescing saves CPU time, so it can't shorten the lag of a long or slow link.
   const bool is_lagging = feed.monitor.is_lagging(now) && (feed.monitor.has_recent_backlog(now) ||
                                                            context_.load.delays.is_overloaded());
-  scheduler.set_lagging(feed.shard, is_lagging);
+  context_.feeds.scheduler.set_lagging(feed.shard, is_lagging);
   // Inputs and delay measurements wait for the poll, so only the poll starts a backlog's rounds.
-  if (!is_lagging && scheduler.is_round_due_before(feed.shard, update.batch(), now))
-    rounds_.start_round(now);
+  if (!is_lagging) rounds_.start_round_before(feed.shard, update.batch(), now);
   if (!rounds_.is_suspended()) return apply_update(feed, update, now);
   held_update_ = HeldUpdate{&feed, update};
 }

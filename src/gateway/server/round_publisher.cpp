@@ -32,6 +32,16 @@ void RoundPublisher::start_round(Instant now) {
   send_frames(now);
 }
 
+void RoundPublisher::start_round_before(ShardId shard, const proto::BatchHeader& header,
+                                        Instant now) {
+  RoundScheduler& scheduler = context_.feeds.scheduler;
+  if (scheduler.is_round_due_before(shard, header, now)) return start_round(now);
+  std::optional<Round> round = scheduler.start_partition_round(shard, header);
+  if (!round) return;
+  prepare_round(std::move(round), now);
+  send_frames(now);
+}
+
 void RoundPublisher::start_round_if_due(Instant now) {
   RoundScheduler& scheduler = context_.feeds.scheduler;
   if (now >= scheduler.get_deadline()) return start_round(now);

@@ -18,7 +18,8 @@ class RoundPublisher {
   [[nodiscard]] Instant get_deadline() const;
 
   // Each of the next three returns when the round has ended or is suspended.
-  void start_round(Instant now);
+  // Sends the unsent step that a batch with `header` would overwrite, if there is one.
+  void start_round_before(ShardId shard, const proto::BatchHeader& header, Instant now);
   void start_round_if_due(Instant now);
   void resume_round();
   // Ends a suspended early round, so that the steps that have arrived don't wait for it.
@@ -46,6 +47,7 @@ class RoundPublisher {
   [[nodiscard]] bool is_early_round() const { return round_ && round_->type == Round::Type::early; }
   [[nodiscard]] Instant get_notice_time() const;
   [[nodiscard]] Instant get_join_round_time() const;
+  void start_round(Instant now);
   // Without `round` it sends only first frames.
   void prepare_round(std::optional<Round> round, Instant now);
   void send_frames(Instant now);

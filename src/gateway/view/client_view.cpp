@@ -44,7 +44,7 @@ void ClientView::write_frame(ViewWorkspace& workspace, FramePlan plan, const Obj
   FrameScope scope = make_scope(workspace, viewer);
   scope.character = workspace.world.get_store().get_index(character);
   scope.period_count = std::clamp(workspace.period - near_period_, 1U, max_period_count);
-  if ((plan.has_near_set && !plan.is_notice) || plan.is_first_frame)
+  if ((plan.has_near_set && plan.ends_period) || plan.is_first_frame)
     near_period_ = workspace.period;
   freeze_outdated_copies(scope);
   ++workspace.frame_number;

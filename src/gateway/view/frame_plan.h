@@ -1,22 +1,22 @@
 // Which parts of a view are due in a round.
 #pragma once
 
-#include "gateway/view/round_scheduler.h"
+#include "gateway/view/round.h"
 #include "gateway/view/view_policy.h"
 
 namespace nimbara::gateway {
 
-// The members of a tile whose changes a tile update has. Each value includes the previous ones.
+// The members of a tile whose changes a tile update has.
 enum class RowSelection : std::uint8_t {
   // Those that enter, have new details, or have links. So no update shows a group at two ticks.
   essential,
-  late,  // Those without a step in the round's slot.
   all,
 };
 
 struct FramePlan {
   bool has_near_set = false;
-  bool is_notice = false;     // The next frame repeats its near rows.
+  bool is_notice = false;
+  bool ends_period = true;    // Otherwise the next frame repeats its near rows.
   bool is_throttled = false;  // The client is short of bandwidth, and gets no inspection change.
   // Everything that the client may have had in view on another gateway enters.
   bool is_first_frame = false;

@@ -13,22 +13,34 @@ struct Round {
     complete,
     early,   // For the sessions that show none of awaited_partitions. A complete round follows.
     notice,  // Between two steps, for the parties and the observers of saved actions.
+    // For the near sets that may show stepped_partition, before its next step replaces that state.
+    partition,
   };
-  struct AwaitedPartition {
+  struct Partition {
     ShardId shard{};
+    PartitionId id{};
     Rectangle area;
   };
 
+  // The other types serve few sessions, so the next round repeats their changes.
+  [[nodiscard]] bool ends_period() const { return type == Type::complete || type == Type::early; }
+
   Type type = Type::complete;
-  Slot slot{};  // The highest slot seen.
+  Slot slot{};  // The highest slot seen; in a partition round, that of its step.
   // The slots that began since the previous complete round, followed by those of late steps. Each
   // selects a part of the objects outside the near set. Empty in a round for overdue actions.
   std::vector<Slot> due_slots;
   std::size_t new_slot_count = 0;
   bool is_full = false;     // No step arrives, or many have coalesced, so every part is due.
   Instant first_step_time;  // The earliest receipt of a step that this round sends.
-  std::vector<AwaitedPartition> awaited_partitions;
+  std::vector<Partition> awaited_partitions;
   bool has_only_awaited_steps = false;  // No other batch has followed the slot's first early round.
+  std::vector<ShardId> omitted_shards;  // The sessions of these lagging shards get no frame.
+  std::vector<ShardId> resumed_shards;  // The previous complete round omitted these.
+
+  // These fields describe a partition round.
+  Partition stepped_partition;
+  std::uint64_t step_number = 0;  // RoundScheduler::get_step_count after that step.
 
   // These fields describe a notice round.
   std::vector<ObjectId> party_ids;   // Ascending.

@@ -46,14 +46,10 @@ bool is_step(const proto::BatchHeader& header) {
 
 bool RoundScheduler::is_round_due_before(ShardId shard, const proto::BatchHeader& header,
                                          Instant now) const {
-  const auto progress = shards_.find(shard);
-  if (!is_step(header) || progress == shards_.end()) return false;
-  const auto partition = progress->second.partitions.find(PartitionId{header.partition()});
-  if (partition == progress->second.partitions.end()) return false;
+  if (!overwrites_unsent_step(shard, header) || now < get_earliest_round_time()) return false;
   const Slot slot{header.slot()};
-  if (partition->second.unsent_slot.value_or(slot) >= slot || now < get_earliest_round_time()) {
-    return false;
-  }
+  // A round for two new slots would delay the first one's tile updates beyond their interval.
+  if (slot > highest_slot_ && highest_slot_ > published_slot_) return true;
   // A successor catches up on several steps, whose rounds would delay the next slot's.
   if (late_round_duration_ > max_late_round_share * slot_duration_) return false;
   // After an outage each partition has several steps. Its sign is a new slot right after the
@@ -61,10 +57,27 @@ bool RoundScheduler::is_round_due_before(ShardId shard, const proto::BatchHeader
   const bool is_after_outage =
       highest_slot_ > published_slot_ &&
       first_step_time_ < main_round_time_ + main_round_duration_ + step_timeout;
-  if (slot > highest_slot_ || !is_after_outage) return true;
+  if (!is_after_outage) return true;
   std::int64_t partition_count = 0;
   for (const auto& [id, other] : shards_) partition_count += std::ssize(other.partitions);
   return main_round_duration_ * partition_count <= slot_duration_ / 2;
+}
+
+std::optional<Round> RoundScheduler::start_partition_round(ShardId shard,
+                                                           const proto::BatchHeader& header) {
+  if (!overwrites_unsent_step(shard, header)) return std::nullopt;
+  ShardProgress& progress = shards_.at(shard);
+  const PartitionId id{header.partition()};
+  PartitionProgress& partition = progress.partitions.at(id);
+  const Slot slot = std::exchange(partition.unsent_slot, std::nullopt).value_or(Slot{});
+  // A successor's older steps coalesce, which bounds the rounds of a takeover.
+  if (to_number(slot) + max_due_slot_count < to_number(highest_slot_)) return std::nullopt;
+  return Round{
+      .type = Round::Type::partition,
+      .slot = slot,
+      .omitted_shards = list_omitted_shards(),
+      .stepped_partition = {shard, id, from_proto(find_partition(progress.map, id)->area())},
+      .step_number = partition.step_number};
 }
 
 void RoundScheduler::record_update(ShardId shard, const proto::FeedUpdate& update, Instant now) {
@@ -106,6 +119,7 @@ Round RoundScheduler::start_round(Instant now) {
   }
   round.has_only_awaited_steps =
       !std::exchange(early_, {}).has_other_batch && round.due_slots.size() == 1;
+  select_shards(now, round);
   round_time_ = now;
   is_late_round_ = round.new_slot_count == 0 && !unsent_slots_.empty();
   if (round.new_slot_count > 0) late_round_duration_ = {};
@@ -129,6 +143,10 @@ Round RoundScheduler::start_round(Instant now) {
 
 void RoundScheduler::finish_round(Instant now) {
   if (round_time_ == main_round_time_) main_round_duration_ = now - round_time_;
+  if (round_time_ == main_round_time_ && round_time_ == unfiltered_round_time_) {
+    unfiltered_main_round_end_time_ = now;
+    unfiltered_main_round_duration_ = main_round_duration_;
+  }
   if (is_late_round_) late_round_duration_ += now - round_time_;
 }
 
@@ -142,11 +160,15 @@ Instant RoundScheduler::get_early_deadline() const {
 
 Round RoundScheduler::start_early_round(Instant now) {
   early_ = {early_.count + 1, now, /*has_work=*/false, early_.has_other_batch};
-  Round round{.type = Round::Type::early, .slot = highest_slot_, .due_slots = {highest_slot_}};
+  Round round{.type = Round::Type::early,
+              .slot = highest_slot_,
+              .due_slots = {highest_slot_},
+              .omitted_shards = list_omitted_shards()};
   for (const auto& [shard, progress] : shards_) {
     for (const proto::PartitionMap::Partition& partition : progress.map.partitions()) {
       if (progress.partitions.at(PartitionId{partition.id()}).is_awaited)
-        round.awaited_partitions.push_back({shard, from_proto(partition.area())});
+        round.awaited_partitions.push_back(
+            {shard, PartitionId{partition.id()}, from_proto(partition.area())});
     }
   }
   return round;
@@ -162,6 +184,38 @@ std::uint32_t RoundScheduler::get_clock_rate_permille(ShardId shard, Vector3 pos
     partition = find_partition(progress->second.map, position);
   if (partition == nullptr) return full_rate_permille;
   return progress->second.partitions.at(PartitionId{partition->id()}).clock_rate_permille;
+}
+
+bool RoundScheduler::overwrites_unsent_step(ShardId shard, const proto::BatchHeader& header) const {
+  const auto progress = shards_.find(shard);
+  if (!is_step(header) || progress == shards_.end()) return false;
+  const auto partition = progress->second.partitions.find(PartitionId{header.partition()});
+  const Slot slot{header.slot()};
+  return partition != progress->second.partitions.end() &&
+         partition->second.unsent_slot.value_or(slot) < slot;
+}
+
+void RoundScheduler::select_shards(Instant now, Round& round) {
+  const bool omits_lagging_shards = has_long_rounds() && now < get_lagging_round_time();
+  for (auto& [shard, progress] : shards_) {
+    const bool was_omitted =
+        std::exchange(progress.is_omitted, omits_lagging_shards && progress.is_lagging);
+    if (progress.is_omitted) {
+      round.omitted_shards.push_back(shard);
+    } else if (was_omitted) {
+      round.resumed_shards.push_back(shard);
+    }
+  }
+  if (round.omitted_shards.empty()) unfiltered_round_time_ = now;
+}
+
+// For the rounds between two complete ones, which resume no shard.
+std::vector<ShardId> RoundScheduler::list_omitted_shards() const {
+  std::vector<ShardId> shards;
+  for (const auto& [shard, progress] : shards_) {
+    if (progress.is_omitted || (progress.is_lagging && has_long_rounds())) shards.push_back(shard);
+  }
+  return shards;
 }
 
 void RoundScheduler::install_map(const proto::PartitionMap& map, ShardProgress& progress) const {
@@ -187,7 +241,10 @@ void RoundScheduler::record_step(const proto::BatchHeader& header, Instant now,
           .clock_rate_permille = header.clock_rate_permille(),
           .late_steps = (partition->second.late_steps << 1).set(0, is_step_late(slot, now))};
     }
-    if (starts_round) partition->second.unsent_slot = slot;
+    if (starts_round) {
+      partition->second.unsent_slot = slot;
+      partition->second.step_number = ++step_count_;
+    }
   }
   if (!starts_round && !is_postponed) {
     if (!progress.first_ignored_slot) progress.first_ignored_slot = slot;
@@ -252,19 +309,24 @@ Instant RoundScheduler::get_follow_up_time() const {
 }
 
 bool RoundScheduler::is_coalescing() const {
-  const auto lagging_count = static_cast<std::size_t>(
-      std::ranges::count_if(shards_, [](const auto& entry) { return entry.second.is_lagging; }));
-  return lagging_count > 0 && (lagging_count == shards_.size() ||
-                               main_round_duration_ > max_round_share * slot_duration_);
+  return !shards_.empty() &&
+         std::ranges::all_of(shards_, [](const auto& entry) { return entry.second.is_lagging; });
+}
+
+bool RoundScheduler::has_long_rounds() const {
+  return unfiltered_main_round_duration_ > max_round_share * slot_duration_;
 }
 
 // A round may take longer than lagging_round_interval. Without a pause after it, each slot of the
 // backlog would then get a round again.
+Instant RoundScheduler::get_lagging_round_time() const {
+  const Duration pause = std::min(unfiltered_main_round_duration_, lagging_round_interval);
+  return std::max(unfiltered_round_time_ + lagging_round_interval,
+                  unfiltered_main_round_end_time_ + pause);
+}
+
 Instant RoundScheduler::get_earliest_round_time() const {
-  if (!is_coalescing()) return Instant::min();
-  const Duration pause = std::min(main_round_duration_, lagging_round_interval);
-  return std::max(round_time_ + lagging_round_interval,
-                  main_round_time_ + main_round_duration_ + pause);
+  return is_coalescing() ? get_lagging_round_time() : Instant::min();
 }
 
 }  // namespace nimbara::gateway

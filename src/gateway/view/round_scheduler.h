@@ -17,10 +17,14 @@ class RoundScheduler {
  public:
   void set_slot_duration(Duration duration) { slot_duration_ = duration; }
 
-  // Returns whether a batch with `header` would overwrite an unsent step, and a round is
-  // affordable.
+  // Returns whether a batch with `header` would overwrite an unsent step, and a complete round
+  // must or can precede it.
   [[nodiscard]] bool is_round_due_before(ShardId shard, const proto::BatchHeader& header,
                                          Instant now) const;
+  // Call it if no complete round is due before the batch. Returns a round for the viewers of the
+  // unsent step that it would overwrite, if there is one.
+  [[nodiscard]] std::optional<Round> start_partition_round(ShardId shard,
+                                                           const proto::BatchHeader& header);
   void record_update(ShardId shard, const proto::FeedUpdate& update, Instant now);
   [[nodiscard]] Instant get_deadline() const;
   [[nodiscard]] Round start_round(Instant now);
@@ -31,9 +35,10 @@ class RoundScheduler {
   [[nodiscard]] Round start_early_round(Instant now);
   // The latest early round has left some of its sessions.
   void repeat_early_round() { early_.has_work = true; }
-  // The steps of a feed that the gateway lags behind start no round. If every feed lags, or rounds
-  // take the time that the lagging one needs, rounds are rare: steps coalesce and it catches up.
+  // The steps of a feed that the gateway lags behind start no round. If rounds take the time that
+  // it needs, most rounds omit that shard's sessions: their steps coalesce and it catches up.
   void set_lagging(ShardId shard, bool is_lagging) { shards_[shard].is_lagging = is_lagging; }
+  // Returns whether every feed lags. All rounds are then rare.
   [[nodiscard]] bool is_coalescing() const;
   // A thread without spare CPU time sends one round per slot. Late steps and overdue actions then
   // wait for the next slot's round.
@@ -43,6 +48,8 @@ class RoundScheduler {
   // Returns whether the next round waits only for more steps of its slot.
   [[nodiscard]] bool has_unsent_steps() const { return !unsent_slots_.empty(); }
   [[nodiscard]] Slot get_slot() const { return highest_slot_; }
+  // Counts the steps that have started or will start a round.
+  [[nodiscard]] std::uint64_t get_step_count() const { return step_count_; }
   // Increases when a feed has advanced by steps that no round has among its due slots, as by a
   // snapshot. Objects may then have long been in the range of a view that lacks them.
   [[nodiscard]] std::uint64_t get_gap_count() const { return gap_count_; }
@@ -58,6 +65,7 @@ class RoundScheduler {
     Slot last_slot{};
     std::uint32_t clock_rate_permille = full_rate_permille;
     std::optional<Slot> unsent_slot;  // The slot of the latest step or catch-up step.
+    std::uint64_t step_number = 0;    // step_count_ after that step.
     std::bitset<8> late_steps;        // Which of its latest steps were not worth a wait.
     bool is_awaited = false;
   };
@@ -69,6 +77,7 @@ class RoundScheduler {
     std::optional<Slot> first_ignored_slot;
     bool has_unsent_step = false;
     bool is_lagging = false;
+    bool is_omitted = false;  // By the latest complete round.
   };
   // The early rounds since the latest complete one.
   struct EarlyRounds {
@@ -78,12 +87,18 @@ class RoundScheduler {
     bool has_other_batch = false;  // A batch that was not awaited has followed the first.
   };
 
+  [[nodiscard]] bool overwrites_unsent_step(ShardId shard, const proto::BatchHeader& header) const;
+  // Sets the omitted and the resumed shards of a complete round.
+  void select_shards(Instant now, Round& round);
+  [[nodiscard]] std::vector<ShardId> list_omitted_shards() const;
   void install_map(const proto::PartitionMap& map, ShardProgress& progress) const;
   void record_step(const proto::BatchHeader& header, Instant now, ShardProgress& progress);
   void record_overdue_action(Instant now);
   [[nodiscard]] bool is_step_late(Slot slot, Instant now) const;
   void update_step_deadline(Instant now);
   [[nodiscard]] Instant get_follow_up_time() const;
+  [[nodiscard]] bool has_long_rounds() const;
+  [[nodiscard]] Instant get_lagging_round_time() const;
   [[nodiscard]] Instant get_earliest_round_time() const;
 
   Duration slot_duration_ = 50ms;
@@ -103,10 +118,15 @@ class RoundScheduler {
   // The time of the latest round that was full or had a new slot.
   Instant main_round_time_;
   Duration main_round_duration_{};
+  // The latest complete round that omitted no shard, and the latest such main round.
+  Instant unfiltered_round_time_;
+  Instant unfiltered_main_round_end_time_;
+  Duration unfiltered_main_round_duration_{};
   // The sum over the rounds for late steps since the latest new slot.
   Duration late_round_duration_{};
   bool is_late_round_ = false;  // Describes the latest round.
   EarlyRounds early_;
+  std::uint64_t step_count_ = 0;
   std::uint64_t gap_count_ = 0;
   bool is_saturated_ = false;
   bool has_dilated_partition_ = false;  // At the latest round.

@@ -7,9 +7,8 @@ constexpr unsigned min_eager_view_count = 6;
 
 }  // namespace
 
-void TileEncoder::begin_round(Slot slot, bool has_few_views) {
+void TileEncoder::begin_round(bool has_few_views) {
   has_few_views_ = has_few_views;
-  slot_ = slot;
   buffer_.truncate_bytes(0);
   entries_.clear();
   shared_updates_.clear();
@@ -114,18 +113,16 @@ TileEncoder::CacheEntry& TileEncoder::open_entry(Tile& tile, const TileSnapshot&
 }
 
 TileUpdate TileEncoder::make_update(const Tile& tile, const TileSnapshot& base, RowSelection rows) {
-  TileUpdate update{rows == RowSelection::all ? tile.snapshot : select_rows(tile, base, rows)};
+  TileUpdate update{rows == RowSelection::all ? tile.snapshot : select_essential_rows(tile, base)};
   sample_entries(tile, base, update);
   return update;
 }
 
-SnapshotPointer TileEncoder::select_rows(const Tile& tile, const TileSnapshot& base,
-                                         RowSelection rows) const {
+SnapshotPointer TileEncoder::select_essential_rows(const Tile& tile, const TileSnapshot& base) {
   const TileSnapshot& present = *tile.snapshot;
   const auto is_selected = [&](std::size_t element) {
     const ElementState& state = present.states[element];
-    return state.has_links() || (rows == RowSelection::late && !state.has_stepped_in(slot_)) ||
-           !base.has_version_of(state, element);
+    return state.has_links() || !base.has_version_of(state, element);
   };
   std::size_t selected_count = 0;
   for (std::size_t element = 0; element < present.states.size(); ++element) {

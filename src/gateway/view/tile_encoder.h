@@ -61,7 +61,7 @@ class TileEncoder {
   explicit TileEncoder(MirroredWorld& world) : world_(world) {}
 
   // Invalidates all earlier results.
-  void begin_round(Slot slot, bool has_few_views);
+  void begin_round(bool has_few_views);
   // It has the bytes of every range.
   [[nodiscard]] const ByteBuffer& get_buffer() const { return buffer_; }
   [[nodiscard]] const SnapshotPointer& get_empty_snapshot() const { return empty_snapshot_; }
@@ -83,7 +83,7 @@ class TileEncoder {
 
  private:
   struct CacheEntry {
-    std::array<TileUpdate, 3> updates;  // By RowSelection.
+    std::array<TileUpdate, 2> updates;  // By RowSelection.
     std::optional<std::size_t> first_near_row;
     std::optional<ByteRange> removals;
     std::optional<std::uint32_t>
@@ -96,9 +96,9 @@ class TileEncoder {
   [[nodiscard]] CacheEntry& open_entry(Tile& tile, const TileSnapshot& base);
   [[nodiscard]] TileUpdate make_update(const Tile& tile, const TileSnapshot& base,
                                        RowSelection rows);
-  // Returns the tile's present snapshot, with the states of `base` for the unselected members.
-  [[nodiscard]] SnapshotPointer select_rows(const Tile& tile, const TileSnapshot& base,
-                                            RowSelection rows) const;
+  // Returns the tile's present snapshot, with the states of `base` for the other members.
+  [[nodiscard]] static SnapshotPointer select_essential_rows(const Tile& tile,
+                                                             const TileSnapshot& base);
   void encode_removals(const Tile& tile, FilteredSnapshot base, ByteBuffer& output) const;
   void sample_entries(const Tile& tile, const TileSnapshot& base, TileUpdate& update);
   [[nodiscard]] NearRow encode_near_row(const Tile& tile, const TileSnapshot& base,
@@ -106,7 +106,6 @@ class TileEncoder {
 
   MirroredWorld& world_;
   SnapshotPointer empty_snapshot_ = make_empty_snapshot();
-  Slot slot_{};
   bool has_few_views_ = false;
   ByteBuffer buffer_;
   std::vector<CacheEntry> entries_;                       // By TileSnapshot::cache_index.

@@ -14,9 +14,9 @@ struct ViewWorkspace {
   // Call it after MirroredWorld::begin_round. A round without `round` sends only first frames.
   void begin_round(const std::optional<Round>& round) {
     const bool is_notice = round && round->type == Round::Type::notice;
-    encoder.begin_round(round ? round->slot : Slot{}, /*has_few_views=*/is_notice);
+    encoder.begin_round(/*has_few_views=*/is_notice);
     if (round) {
-      period = world.get_tiles().publish_period(/*ends_period=*/!is_notice);
+      period = world.get_tiles().publish_period(round->ends_period());
       near_selector.begin_round(round->slot, period, /*omits_early_steps=*/is_notice);
     }
     postures.begin_round();

@@ -174,6 +174,66 @@ TEST_F(RoundSchedulerTest, CatchUpStepsGetRoundsForAPartOfEachSlot) {
   EXPECT_EQ(count_rounds(102, 1ms), 7);
 }
 
+TEST_F(RoundSchedulerTest, ExhaustedBudgetForLateRoundsMergesNoNewSlots) {
+  scheduler_.record_update(shard, make_step(1, 101), start);
+  std::ignore = scheduler_.start_round(start + 8ms);
+  scheduler_.record_update(shard, make_step(2, 101), start + 20ms);
+  std::ignore = scheduler_.start_round(start + 20ms);
+  scheduler_.finish_round(start + 40ms);
+  scheduler_.record_update(shard, make_step(1, 102), start + 110ms);
+  EXPECT_TRUE(scheduler_.is_round_due_before(shard, make_step(1, 103).batch(), start + 110ms));
+}
+
+TEST_F(RoundSchedulerTest, PartitionRoundSendsAnOverwrittenStepOnceAndLeavesItsSlotDue) {
+  scheduler_.record_update(shard, make_step(1, 101), start);
+  std::ignore = scheduler_.start_round(start + 8ms);
+  EXPECT_FALSE(scheduler_.start_partition_round(shard, make_step(1, 102).batch()));
+  scheduler_.record_update(shard, make_step(2, 101), start + 60ms);
+  const std::uint64_t step_count = scheduler_.get_step_count();
+  scheduler_.record_update(shard, make_step(1, 102), start + 60ms);
+
+  const Round round =
+      scheduler_.start_partition_round(shard, make_step(2, 102).batch()).value_or(Round{});
+  EXPECT_EQ(round.type, Round::Type::partition);
+  EXPECT_EQ(round.slot, Slot{101});
+  EXPECT_EQ(round.stepped_partition.id, PartitionId{2});
+  EXPECT_EQ(round.step_number, step_count);
+  EXPECT_FALSE(scheduler_.start_partition_round(shard, make_step(2, 102).batch()));
+  scheduler_.record_update(shard, make_step(2, 102), start + 60ms);
+  EXPECT_THAT(scheduler_.start_round(start + 60ms).due_slots, ElementsAre(Slot{102}, Slot{101}));
+}
+
+TEST_F(RoundSchedulerTest, TakeoverGetsPartitionRoundsOnlyForItsLatestSteps) {
+  scheduler_.record_update(shard, make_step(1, 120), start);
+  std::ignore = scheduler_.start_round(start);
+  std::vector<Slot> slots;
+  for (std::uint64_t slot = 101; slot <= 120; ++slot) {
+    if (const auto round = scheduler_.start_partition_round(shard, make_step(2, slot).batch()))
+      slots.push_back(round->slot);
+    scheduler_.record_update(shard, make_step(2, slot), start);
+  }
+  EXPECT_THAT(slots, ElementsAre(Slot{116}, Slot{117}, Slot{118}, Slot{119}));
+}
+
+TEST_F(RoundSchedulerTest, LongRoundsOmitOnlyTheLaggingShard) {
+  constexpr ShardId lagging_shard{1};
+  scheduler_.set_lagging(lagging_shard, true);
+  std::vector<std::uint64_t> omitted_slots;
+  std::vector<std::uint64_t> resumed_slots;
+  for (int index = 0; index < 7; ++index) {
+    const Instant now = start + index * 50ms;
+    const std::uint64_t slot = 101 + index;
+    for (const std::uint32_t id : {1, 2}) scheduler_.record_update(shard, make_step(id, slot), now);
+    ASSERT_EQ(scheduler_.get_deadline(), now) << slot;
+    const Round round = scheduler_.start_round(now);
+    if (round.omitted_shards == std::vector{lagging_shard}) omitted_slots.push_back(slot);
+    if (round.resumed_shards == std::vector{lagging_shard}) resumed_slots.push_back(slot);
+    scheduler_.finish_round(now + (round.omitted_shards.empty() ? 30ms : 5ms));
+  }
+  EXPECT_THAT(omitted_slots, ElementsAre(102, 103, 105, 106));
+  EXPECT_THAT(resumed_slots, ElementsAre(104, 107));
+}
+
 TEST_F(RoundSchedulerTest, EarlyRoundWaitsForAPauseBetweenSteps) {
   proto::FeedUpdate update = make_step(1, 101);
   for (const std::uint32_t id : {1, 2, 3}) update.mutable_map()->add_partitions()->set_id(id);
