@@ -215,6 +215,56 @@ TEST(TimingTest, RequiresEachTiersRate) {
   EXPECT_LT(measure_completeness(send_every(vehicle_id, 11)), 0.99);
 }
 
+MetricValues collect_miss_counts(const ExampleRun& run) {
+  MetricValues values = run.check_all().metrics;
+  std::erase_if(values,
+                [](const auto& entry) { return !entry.first.starts_with("view_miss_count"); });
+  return values;
+}
+
+TEST(TimingTest, CountsMissesByTier) {
+  EXPECT_EQ(collect_miss_counts(make_example_run()), (MetricValues{{"view_miss_count", 0}}));
+  for (const auto& [object, tier] :
+       {std::pair{walker_id, "near"}, {npc_id, "mid"}, {vehicle_id, "far"}}) {
+    const MetricValues counts =
+        collect_miss_counts(make_example_run([id = object](int step, ObservedState& state) {
+          return state.id != id || step % 11 == 0;
+        }));
+    const std::string tier_metric = std::string("view_miss_count:") + tier;
+    EXPECT_GT(counts.at(tier_metric + ":coalesced"), 10) << tier;
+    EXPECT_GE(counts.at(tier_metric), counts.at(tier_metric + ":coalesced")) << tier;
+    EXPECT_GE(counts.at("view_miss_count"), counts.at(tier_metric)) << tier;
+  }
+}
+
+TEST(TimingTest, CountsMissesByCause) {
+  constexpr int missed_step = 50;
+  const auto omit_steps = [](int step_count) {
+    return make_example_run([=](int step, ObservedState& state) {
+      return state.id != walker_id || step < missed_step || step >= missed_step + step_count;
+    });
+  };
+  ExampleRun run = omit_steps(1);
+  const double total_count = collect_miss_counts(run).at("view_miss_count");
+  EXPECT_EQ(collect_miss_counts(run).at("view_miss_count:near:coalesced"), total_count);
+
+  run.find_step_entry(missed_step)
+      .mutable_record()
+      ->set_wall_time_us(run.find_step_entry(missed_step + 1).record().wall_time_us() - 1'000);
+  EXPECT_EQ(collect_miss_counts(run).at("view_miss_count:near:late_step"), total_count);
+
+  for (ClientHistory& client : run.history.clients) {
+    client.connection_events.push_back(
+        {ConnectionEventType::gateway_switched, get_step_time(missed_step)});
+  }
+  EXPECT_EQ(collect_miss_counts(run).at("view_miss_count:near:switch"), total_count);
+
+  EXPECT_GT(collect_miss_counts(omit_steps(30)).at("view_miss_count:near:late"), 0);
+  const ExampleRun doorless_run =
+      make_example_run([](int /*step*/, ObservedState& state) { return state.id != door_id; });
+  EXPECT_GT(collect_miss_counts(doorless_run).at("view_miss_count:mid:absent"), 0);
+}
+
 TEST(TimingTest, GivesMissingUpdateInfiniteObserverLatency) {
   const Report report = make_example_run([](int step, ObservedState& state) {
                           return state.id != walker_id || step < 300;

@@ -24,6 +24,7 @@ struct ObserverRound {
 struct Tier {
   std::uint32_t interval_step_count = 0;  // 0 outside the view.
   bool is_near = false;
+  bool is_far = false;
   double squared_distance = 0;  // In quanta.
 };
 
@@ -51,6 +52,7 @@ class RequiredView {
     } else if (tier.squared_distance <= square_radius(contract_.far_radius_m()) &&
                is_visible_from_far(version.get_details())) {
       tier.interval_step_count = contract_.far_interval_ticks();
+      tier.is_far = true;
     }
     return tier;
   }

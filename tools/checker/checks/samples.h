@@ -22,7 +22,8 @@ enum class Series : std::uint8_t {
   steering_steps,  // A sample of `weight` steps.
   login_latency,
   clock_rate,
-  view_misses,  // A sample of `weight` required updates.
+  view_misses,             // A sample of `weight` required updates.
+  classified_view_misses,  // `weight` misses of one get_miss_category.
   view_age,
   downlink,
   state_changes,        // In `weight` seconds.

@@ -10,8 +10,10 @@
 #include "tools/checker/checks/view_audit.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "tools/checker/checks/required_view.h"
+#include "tools/checker/checks/view_misses.h"
 #include "tools/checker/checks/view_receipts.h"
 
 namespace nimbara::bench {
@@ -50,8 +52,13 @@ struct TrackedObject {
 };
 
 struct RoundTotals {
+  void add_miss(const Tier& tier, MissCause cause) {
+    const ViewTier outer_tier = tier.is_far ? ViewTier::far : ViewTier::mid;
+    ++missed_counts.at(get_miss_category(tier.is_near ? ViewTier::near : outer_tier, cause));
+  }
+
   double required_count = 0;
-  double missed_count = 0;
+  std::array<std::uint32_t, miss_category_count> missed_counts{};
   double max_age_ms = 0;
 };
 
@@ -226,9 +233,14 @@ class ViewAuditor {
       Sample sample = make_sample(context_, audit.period, totals.max_age_ms, observer_.character);
       sample.is_steady = is_steady;
       samples_.add_sample(Series::view_age, sample);
-      sample.value = static_cast<float>(totals.missed_count);
+      sample.value =
+          static_cast<float>(std::reduce(totals.missed_counts.begin(), totals.missed_counts.end()));
       sample.weight = static_cast<float>(totals.required_count);
       samples_.add_sample(Series::view_misses, sample);
+      for (; sample.category < miss_category_count; ++sample.category) {
+        sample.value = sample.weight = static_cast<float>(totals.missed_counts.at(sample.category));
+        if (sample.weight > 0) samples_.add_sample(Series::classified_view_misses, sample);
+      }
     }
   }
 
@@ -289,7 +301,7 @@ class ViewAuditor {
     }
     if (!object.absence_start_time) {
       totals.required_count += 1;
-      totals.missed_count += 1;
+      totals.add_miss(object.tier, MissCause::absent);
       object.absence_start_time = time_;
       object.is_absence_reported = false;
     }
@@ -362,6 +374,31 @@ class ViewAuditor {
     return true;
   }
 
+  // For a pending change whose interval has expired.
+  [[nodiscard]] MissCause find_miss_cause(TrackedObject& object) const {
+    if (object.absence_start_time) return MissCause::absent;
+    const Receipt* receipt = object.receipts.seek_update(object.change_tick);
+    if (receipt == nullptr || is_late({time_, receipt->time})) return MissCause::late;
+    const Round& previous_round =
+        timeline_.rounds[round_ - std::min<std::size_t>(round_, object.waited_step_count)];
+    const Period wait{previous_round.time, receipt->time};
+    if (std::ranges::any_of(observer_.history->connection_events, [&](const auto& event) {
+          return event.type == ConnectionEventType::gateway_switched && wait.contains(event.time);
+        })) {
+      return MissCause::gateway_switch;
+    }
+    const Duration slot_duration = Duration(1s) / std::max(1U, timeline_.definition.tick_hz());
+    VersionCursor version(timeline_, object.number, previous_round.last_batch);
+    while (version.get_batch().tick < receipt->tick && version.get_next_batch() != no_batch) {
+      const SavedBatch& previous = version.get_batch();
+      version.advance();
+      const SavedBatch& next = version.get_batch();
+      if (previous.is_step && next.is_step && next.time - previous.time < slot_duration / 2)
+        return MissCause::late_step;
+    }
+    return MissCause::coalesced;
+  }
+
   void audit_step(TrackedObject& object, const VersionCursor& version, RoundTotals& totals) const {
     if (!object.is_change_pending) return;
     // A move to a faster tier starts that tier's interval; a move to a slower one extends the wait.
@@ -375,7 +412,7 @@ class ViewAuditor {
     if (is_delivered(object, version)) {
       object.is_change_pending = false;
     } else if (++object.waited_step_count >= object.allowed_step_count) {
-      totals.missed_count += 1;
+      totals.add_miss(object.tier, find_miss_cause(object));
       object.is_change_pending = false;
     }
   }

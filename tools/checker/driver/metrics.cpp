@@ -26,6 +26,9 @@
 //   time, in consecutive 5 s intervals of each NPC and each steering player. An interval is dropped
 //   if a door, the city's edge, a waypoint or the speed limit shortened a step.
 // - view_completeness: 1 minus missed over required updates; view_audit.cpp defines them.
+// - view_miss_count, view_miss_count:TIER, view_miss_count:TIER:CAUSE: The missed updates,
+// including
+//   those in fault windows; view_misses.h defines the causes.
 // - view_age_max_ms: From saving a change of the near set until the client has it.
 // - client_downlink_max_bytes_per_s: The highest 5 s mean of a client's message bytes.
 // - saved_state_changes_per_s: Object versions that differ in more than tick and epoch.
@@ -75,6 +78,7 @@
 #include <set>
 
 #include "tools/checker/checks/partition_audit.h"
+#include "tools/checker/checks/view_misses.h"
 #include "tools/checker/rules/game_rules.h"
 
 namespace nimbara::bench {
@@ -476,6 +480,7 @@ void Metrics::summarize_run(Report& report) const {
   for (const PlayerCostMetric& metric : player_cost_metrics) {
     start_query(std::string(metric.name), {.metric = std::string(metric.name)});
   }
+  start_query("view_completeness_all_samples", {.metric = "view_completeness"});
   start_query("steady_stall_max_ms", {.metric = "stall_max_ms", .scope = Scope::steady});
   for (const auto& [zone, circles] : context_.harness.zones) {
     for (const std::string name : {"client_downlink_mean_bytes_per_s", "peak_zone_player_count"}) {
@@ -498,6 +503,7 @@ void Metrics::summarize_run(Report& report) const {
   }
   summarize_action_classes(report);
   summarize_checkpoints(report);
+  summarize_view_misses(report);
   summarize_faults(report);
   summarize_resources(report);
   summarize_stalls(report);
@@ -565,6 +571,20 @@ void Metrics::summarize_action_classes(Report& report) const {
     MetricValues& values = report.action_classes[get_class_name(category)];
     values["observer_sample_count_all_samples"] = static_cast<double>(group.size());
     values["observer_p99_ms_all_samples"] = get_percentile(group, 0.99);
+  }
+}
+
+void Metrics::summarize_view_misses(Report& report) const {
+  double& total_count = report.metrics["view_miss_count"];
+  for (const auto& [category, group] :
+       group_by_category(select_samples(Series::classified_view_misses, {}))) {
+    const double count = reduce_samples(group, Reduction::weight_sum).value_or(0);
+    const std::string tier_metric =
+        fmt::format("view_miss_count:{}", view_tier_names.at(category / miss_cause_names.size()));
+    const std::string_view cause = miss_cause_names.at(category % miss_cause_names.size());
+    total_count += count;
+    report.metrics[tier_metric] += count;
+    report.metrics[fmt::format("{}:{}", tier_metric, cause)] = count;
   }
 }
 

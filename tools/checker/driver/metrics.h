@@ -35,6 +35,7 @@ class Metrics {
   [[nodiscard]] std::optional<double> evaluate_partition_ratio(const Criterion& query) const;
   void summarize_action_classes(Report& report) const;
   void summarize_checkpoints(Report& report) const;
+  void summarize_view_misses(Report& report) const;
   void summarize_faults(Report& report) const;
   void summarize_resources(Report& report) const;
   void summarize_stalls(Report& report) const;
