@@ -22,6 +22,8 @@
 // - `limit_cpu`: For `duration_s`, the targets run only in `quota_percent` of each `period_ms`.
 // - `steal_cpu`: Like `limit_cpu`, in random bursts: the running and the stopped periods are
 //   exponentially distributed, with the means that `quota_percent` and `period_ms` (100) give.
+//   With `stop_ms = [MIN, MAX]` instead of a quota, both are uniformly distributed: a stop within
+//   that range, and a running period from 0.5 to 1.5 times `period_ms`.
 // - `add_simulation_nodes`: Starts `additional_simulation_node_count` nodes.
 //
 // The disk and clock faults act below the servers' calls to the C library, through a library that
@@ -327,7 +329,7 @@ void FaultInjector::degrade_network(Injection& injection) {
 }
 
 // Stops the targets for the part of each period that exceeds the quota. For steal_cpu, both parts
-// are exponentially distributed with those means.
+// are random.
 void FaultInjector::limit_cpu(Injection& injection) {
   const Fault& fault = injection.fault;
   const auto draw_duration = [&](double percent) {
@@ -335,11 +337,17 @@ void FaultInjector::limit_cpu(Injection& injection) {
         fault.action == FaultAction::steal_cpu ? injection.random.draw_interval(1) : 1;
     return from_seconds(factor * fault.period_ms / 1'000 * percent / 100);
   };
+  const auto draw_running_period = [&] {
+    return fault.stop_ms
+               ? from_seconds(injection.random.draw_uniform({0.5, 1.5}) * fault.period_ms / 1'000)
+               : draw_duration(fault.quota_percent);
+  };
   const Instant end_time = injection.get_planned_end_time();
-  for (Instant time = injection.record.start_time + draw_duration(fault.quota_percent);
-       time < end_time && sleep_until(time); time += draw_duration(fault.quota_percent)) {
+  for (Instant time = injection.record.start_time + draw_running_period();
+       time < end_time && sleep_until(time); time += draw_running_period()) {
     send_signal(injection, SIGSTOP);
-    time += draw_duration(100 - fault.quota_percent);
+    time += fault.stop_ms ? from_seconds(injection.random.draw_uniform(*fault.stop_ms) / 1'000)
+                          : draw_duration(100 - fault.quota_percent);
     sleep_until(std::min(time, end_time));
     send_signal(injection, SIGCONT);
   }

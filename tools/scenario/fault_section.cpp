@@ -122,6 +122,7 @@ void read_parameters(const TableReader& table, Fault& fault) {
   if (table.has_key("error")) fault.error_number = read_error_number(table);
   table.read("quota_percent", fault.quota_percent, percent_bounds);
   table.read("period_ms", fault.period_ms, positive_bounds);
+  table.read("stop_ms", fault.stop_ms, delay_bounds_ms);
   table.read("offset_s", fault.offset_s, {-1e9, 1e9});
   table.read("additional_simulation_node_count", fault.additional_simulation_node_count,
              process_count_bounds);
@@ -135,7 +136,10 @@ void check_required_parameters(const TableReader& table, const Fault& fault) {
   if (fault.action == FaultAction::reclaim) table.require_keys({"notice_s"});
   if (fault.action == FaultAction::delay_disk) table.require_keys({"fsync_delay_ms"});
   if (fault.action == FaultAction::step_wall_clock) table.require_keys({"offset_s"});
-  if (fault.action == FaultAction::steal_cpu) table.require_keys({"quota_percent"});
+  if (fault.action == FaultAction::steal_cpu && !fault.stop_ms)
+    table.require_keys({"quota_percent"});
+  if (fault.stop_ms && (fault.action != FaultAction::steal_cpu || table.has_key("quota_percent")))
+    table.fail("stop_ms", "requires action = \"steal_cpu\" without quota_percent");
   if (fault.action == FaultAction::degrade_network &&
       fault.delay_ms + fault.jitter_ms + fault.loss_percent == 0) {
     table.fail("action", "degrade_network needs a positive delay_ms, jitter_ms or loss_percent");
@@ -161,7 +165,7 @@ void read_faults(const TableReader& root, Scenario& scenario) {
       "repeat_period_s", "restart_after_s", "notice_s", "kill_after_s", "peers", "direction",
       "trigger", "trigger_timeout_s", "precondition", "fsync_delay_ms", "error", "quota_percent",
       "period_ms", "offset_s", "additional_simulation_node_count", "additional_log_follower_count",
-      "exceeds_single_failure", "delay_ms", "jitter_ms", "loss_percent"});
+      "exceeds_single_failure", "delay_ms", "jitter_ms", "loss_percent", "stop_ms"});
   // clang-format on
   for (const TableReader& table : tables) {
     table.require_keys({"at_s", "action"});

@@ -337,6 +337,7 @@ struct Fault {
   double fsync_delay_ms = 0;
   double quota_percent = 100;
   double period_ms = 100;
+  std::optional<Range> stop_ms;
   double offset_s = 0;
   int error_number = EIO;  // The value of the key `error`.
   int additional_simulation_node_count = 0;

@@ -102,6 +102,8 @@ TEST(ParserTest, NamesLineAndKeyOfEachDefect) {
        "\"f\" is not a name in earlier faults"},
       {R"(faults = [{ name = "f", at_s = 1, action = "fail_disk_writes", target = "log_leader", error = "FULL" }])",
        "faults[0].error: \"FULL\" is not an errno name"},
+      {R"(faults = [{ name = "f", at_s = 1, action = "limit_cpu", target = "log_leader", stop_ms = [30, 80] }])",
+       "faults[0].stop_ms: requires action = \"steal_cpu\" without quota_percent"},
       {R"(faults = [{ name = "f", at_s = 31, action = "kill", target = "log_leader" }])",
        "faults[0].at_s: 31 is outside the range 0 to 30"},
   };
