@@ -8,21 +8,19 @@ namespace nimbara {
 AccountState read_account(const AuthorityState& directory, std::string_view account) {
   AccountState state;
   if (!is_valid_account(account)) return state;
-  std::string key = make_account_key(account);
-  const std::size_t prefix_size = key.size() + 1;
-  for (std::uint32_t number = 1; number <= max_character_number; ++number) {
-    if (number > 1) {
-      key.resize(prefix_size, character_number_separator);
-      key += std::to_string(number);
-    }
+  const auto add_character = [&](const std::string& key, std::uint32_t number) {
     const ObjectId character = directory.keys.find_owner(key);
-    if (character == ObjectId{}) continue;
+    if (character == ObjectId{}) return;
     state.characters.push_back(character);
     state.numbers.push_back(number);
-    if (state.row.revision() != 0) continue;
+    if (state.row.revision() != 0) return;
     const UserTable& users = directory.metadata.users;
     if (auto row = users.find_row(users.find_user(character))) state.row = *std::move(row);
-  }
+  };
+  const std::string first_key = make_account_key(account);
+  add_character(first_key, 1);
+  for (const std::uint32_t number : directory.keys.find_character_numbers(first_key))
+    add_character(make_account_key(account, number), number);
   // A forced recovery may have given a key to another character.
   auto& characters = *state.row.mutable_characters();
   const auto lacks_key = [&](const proto::UserRow::Character& character) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,12 @@ class KeyIndex {
     const auto entry = owners_.find(key);
     return entry == owners_.end() ? ObjectId{} : entry->second;
   }
+  // Returns the numbers from 2 on of the account's character keys, ascending. `first_key` is that
+  // of number 1, which need not be taken.
+  [[nodiscard]] std::span<const std::uint32_t> find_character_numbers(
+      const std::string& first_key) const;
+  // Returns how many objects have the key of an account's character.
+  [[nodiscard]] std::size_t get_character_count() const { return character_count_; }
   [[nodiscard]] bool has_key(ObjectId owner) const { return keys_.contains(owner); }
   [[nodiscard]] const std::string& get_key(ObjectId owner) const { return keys_.at(owner); }
   // Returns up to `max_count` owners whose keys start with `prefix`, out of the first
@@ -36,6 +43,8 @@ class KeyIndex {
   HashMap<std::string, ObjectId> owners_;
   HashMap<ObjectId, std::string> keys_;
   std::set<std::pair<std::string, ObjectId>> duplicates_;  // The entries that owners_ lacks.
+  HashMap<std::string, std::vector<std::uint32_t>> character_numbers_;  // By first_key.
+  std::size_t character_count_ = 0;
 };
 
 }  // namespace nimbara

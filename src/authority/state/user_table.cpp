@@ -18,9 +18,11 @@ void UserTable::put_row(const proto::UserRow& row) {
   const ObjectId user{row.id()};
   if (const std::optional<proto::UserRow> previous = find_row(user)) {
     for (const auto& character : previous->characters()) users_.erase(ObjectId{character.id()});
+    character_count_ -= previous->characters_size();
   }
   unsettled_users_.erase(user);
   if (row.characters().empty()) return rows_.erase(user);
+  character_count_ += row.characters_size();
   rows_.put(user, row.SerializeAsString());
   for (const auto& character : row.characters()) {
     users_.put(ObjectId{character.id()}, user);

@@ -21,6 +21,8 @@ class UserTable {
     return user == nullptr ? ObjectId{} : *user;
   }
   [[nodiscard]] std::optional<proto::UserRow> find_row(ObjectId user) const;
+  // Returns how many characters the rows have.
+  [[nodiscard]] std::size_t get_character_count() const { return character_count_; }
   // Returns the users of which a character is being erased, or has yet to report; see needs_report.
   [[nodiscard]] std::vector<ObjectId> list_unsettled_users() const {
     return unsettled_users_.collect_sorted_ids();
@@ -38,6 +40,7 @@ class UserTable {
   SharedIdMap<std::string> rows_;  // Serialized.
   SharedIdMap<ObjectId> users_;    // By character.
   SharedIdMap<bool> unsettled_users_;
+  std::size_t character_count_ = 0;
 };
 
 }  // namespace nimbara
