@@ -84,3 +84,19 @@ The property test always named a transfer. Both wrong results were in the return
 
 That script's first workload missed `return_ignores_changed_bag` in three seeds, because its random changes rarely touched only the previewed bag.
 It now burns that bag's cash in some rounds, and finds the bug.
+
+## Shared stacks
+
+A model that played staff in release 0.6.0 found two previews that led to a bystander's goods.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A bystander stores 5, and the thief stores the stolen 4 and takes 4. The locker came first, with 4 filled in. | The queue gave the thief the bystander's older units. | `DepositOrder` replays the stack, and a player withdraws its own deposits first. All traces still share one order. |
+| Staff return 4 from a stash, and the thief then takes another player's 3. The totals blamed the recipient. | The return counted as the recipient's withdrawal, so the thief kept its deposit. | The return cancels the deposit of those whom the trace names, then that of the transfer's receiver. Schema 6 replays the totals of a history that has such a return. |
+
+The order alone fixed only a single stack: a thief may take equal units from another stack, and a third player's withdrawal has no
+owner at all. So the suggestion also ends at the stash's units less the uninvolved players' net deposits, which are facts. That limit
+alone was not enough either: if the thief stores first and the bystander takes its own units back, the queue blamed the bystander.
+
+Rejected: a column for what staff have removed, because every reader computes a net deposit and would have had to subtract it. A return
+without a transfer names no depositor, so it counts as what its recipient got from staff.

@@ -53,20 +53,45 @@ std::vector<std::string> list_missing_goods(const Entry& transfer, const ReturnS
   return missing_goods;
 }
 
+// Returns how many units of the item of `source` its root has beyond the net deposits of the
+// players who have neither lost nor brought the traced goods.
+std::int64_t count_unclaimed_units(const ReturnInputs& inputs, Database& database,
+                                   const ReturnSource& source, history::UnitTrace& trace,
+                                   ObjectId player) {
+  const ObjectId root{source.root.id()};
+  if (!source.item || !history::StashLookup(database).has_totals(root)) return source.count;
+  std::set<ObjectId> involved_players{player};
+  for (const std::uint64_t sequence : trace.arrival_sequences[root])
+    involved_players.insert(history::find_entry(database, sequence).value().source_root.id);
+  const std::string name = get_item_goods(*source.item).name;
+  std::int64_t unit_count = 0;
+  if (const std::optional<history::ObjectState> stash = inputs.find_object(root)) {
+    for (const proto::Object& item : stash->contents) {
+      const ItemGoods goods = get_item_goods(item);
+      if (goods.name == name) unit_count = history::add_counts(unit_count, goods.unit_count);
+    }
+  }
+  return std::max<std::int64_t>(
+      unit_count - history::sum_net_deposits(database, root, name, involved_players), 0);
+}
+
 // Returns the traced stacks, and the receiver's cash and items of the lost types.
 std::vector<PreviewSource> list_sources(const ReturnInputs& inputs, Database& database,
-                                        const ReturnPreview& preview,
-                                        std::map<ObjectId, std::int64_t> traced_counts,
+                                        const ReturnPreview& preview, history::UnitTrace& trace,
                                         ObjectId player) {
   const Entry& transfer = *preview.transfer;
+  std::map<ObjectId, std::int64_t> traced_counts = trace.unit_counts;
   std::vector<PreviewSource> sources;
   const auto add_source = [&](ReturnSource goods, std::int64_t traced_count) {
     goods =
         limit_source(database, std::move(goods), transfer, preview.losses, /*has_contents=*/true);
     traced_count = std::min(traced_count, goods.count);
-    if (goods.count > 0 && ObjectId{goods.root.id()} != player) {
-      sources.push_back({std::move(goods), traced_count});
-    }
+    if (goods.count == 0 || ObjectId{goods.root.id()} == player) return;
+    const std::int64_t suggested_count =
+        traced_count == 0
+            ? 0
+            : std::min(traced_count, count_unclaimed_units(inputs, database, goods, trace, player));
+    sources.push_back({std::move(goods), traced_count, suggested_count});
   };
   if (const auto receiver = inputs.find_object(transfer.destination_root.id)) {
     const bool is_cash = transfer.item.id == ObjectId{};
@@ -88,7 +113,7 @@ std::vector<PreviewSource> list_sources(const ReturnInputs& inputs, Database& da
   std::ranges::stable_sort(sources, std::greater(), [&](const PreviewSource& source) {
     const ObjectId item{source.goods.item ? source.goods.item->id() : 0};
     const bool is_receiver = ObjectId{source.goods.root.id()} == transfer.destination_root.id;
-    const bool is_traced = source.traced_count > 0;
+    const bool is_traced = source.suggested_count > 0;
     return std::tuple{item == history::get_receiving_stack(transfer) && (is_receiver || is_traced),
                       is_traced, is_receiver, source.traced_count};
   });
@@ -277,7 +302,7 @@ ReturnPreview preview_transfer(const ReturnInputs& inputs, std::uint64_t sequenc
         fmt::format("only the latest {} receipts are listed", max_preview_receipt_count));
   }
   history::UnitTrace trace = history::trace_units(database, transfer, player);
-  preview.sources = list_sources(inputs, database, preview, std::move(trace.unit_counts), player);
+  preview.sources = list_sources(inputs, database, preview, trace, player);
   const bool omits_traced_source = preview.sources.size() > max_preview_source_count &&
                                    preview.sources[max_preview_source_count].traced_count > 0;
   preview.sources.resize(std::min(preview.sources.size(), max_preview_source_count));
@@ -288,8 +313,8 @@ ReturnPreview preview_transfer(const ReturnInputs& inputs, std::uint64_t sequenc
       arrivals[root] = read_arrivals(database, trace.arrival_sequences[root], player);
     }
     source.arrivals = arrivals[root];
-    source.suggested_count = std::min(
-        source.traced_count, find_net_deposit(transfer, player).value_or(source.traced_count));
+    if (const std::optional<std::int64_t> deposit_count = find_net_deposit(transfer, player))
+      source.suggested_count = std::min(source.suggested_count, *deposit_count);
     source.stash_totals =
         read_source_totals(database, source.goods, {player, transfer.destination_root.id});
     if (source.goods.item && ObjectId{source.goods.item->id()} == transfer.item.id &&

@@ -26,10 +26,12 @@ struct Arrival {
 };
 
 struct PreviewSource {
-  ReturnSource goods;                // The most that one return may take.
-  std::int64_t traced_count = 0;     // The part of goods.count that history::trace_units suggests.
-  std::int64_t suggested_count = 0;  // The same, within the player's net deposit in a shared stash.
-  std::string digest;                // digest_source, for an item without a transfer.
+  ReturnSource goods;             // The most that one return may take.
+  std::int64_t traced_count = 0;  // The part of goods.count that history::trace_units suggests.
+  // The same, within the player's net deposit in a robbed stash, and without the other players' net
+  // deposits if the holder is a stash.
+  std::int64_t suggested_count = 0;
+  std::string digest;                      // digest_source, for an item without a transfer.
   std::vector<std::string> missing_goods;  // That the item had at the transfer, and lacks now.
   std::vector<Arrival> arrivals;
   std::vector<history::StashTotal> stash_totals;  // If the holder is a stash or trunk.

@@ -7,6 +7,8 @@
 #include "game/actions/staff.h"
 #include "game/items/stacks.h"
 #include "operations/console/return_planner.h"
+#include "operations/history/database/schema.h"
+#include "operations/history/database/stash_ledger.h"
 #include "tests/system/console/recorded_city.h"
 
 namespace nimbara::console {
@@ -14,7 +16,10 @@ namespace {
 
 using nlohmann::json;
 using testing::Contains;
+using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Pair;
 
 class ReturnConfirmationTest : public testing::Test {
  protected:
@@ -75,10 +80,61 @@ class ReturnConfirmationTest : public testing::Test {
     return counts;
   }
 
+  // Merges them with the destination's stack if that has capacity. Returns the last sequence.
+  std::uint64_t move_coffee(ObjectId source, ObjectId destination, std::int64_t quantity) {
+    EXPECT_EQ(city.run_rule(source == stash ? destination : source,
+                            [&](game::Transaction& transaction) {
+                              game::transfer_units(transaction, get_first_stack(source), quantity,
+                                                   source, destination);
+                            }),
+              proto::RESULT_OK);
+    std::vector<history::Entry> transfers = city.read_transfers(0);
+    std::erase_if(transfers, std::not_fn(history::changes_root));
+    return transfers.back().sequence;
+  }
+  ObjectId get_first_stack(ObjectId holder) { return city.get_store().get_held_ids(holder)[0]; }
+  void store_new_coffee(ObjectId player, std::int64_t quantity) {
+    create_items(player, "coffee", 1, quantity);
+    move_coffee(player, stash, quantity);
+  }
+  std::uint64_t steal_coffee(std::int64_t quantity) {
+    create_items(victim, "coffee", 1, quantity);
+    return move_coffee(victim, thief, quantity);
+  }
+  // Returns the root and the suggested count of each source that has a suggestion.
+  std::vector<std::pair<ObjectId, std::int64_t>> list_suggestions(std::uint64_t transfer) {
+    std::vector<std::pair<ObjectId, std::int64_t>> suggestions;
+    for (const PreviewSource& source : preview_transfer(inputs, transfer, victim).sources) {
+      if (source.suggested_count > 0)
+        suggestions.emplace_back(ObjectId{source.goods.root.id()}, source.suggested_count);
+    }
+    return suggestions;
+  }
+  void return_from_stash(std::optional<std::uint64_t> transfer, std::int64_t quantity) {
+    ReturnRequest request{.recipient = victim,
+                          .transfer = transfer,
+                          .as_of_sequence = city.read_transfers(0).back().sequence,
+                          .from = city.find_object(stash),
+                          .item = city.find_object(get_first_stack(stash)),
+                          .quantity = quantity};
+    issue_return(request);
+    EXPECT_EQ(deliver_messages(), (GoodsCounts{{"coffee", quantity}}));
+  }
+  // Each player's stored, taken and returned counts.
+  using Totals = std::map<ObjectId, std::array<std::int64_t, 3>>;
+  static Totals read_totals(history::Database database) {
+    Totals totals;
+    for (const auto& total : history::read_stash_totals(database, stash, "coffee", {}))
+      totals[total.player.id] = {total.stored_count, total.taken_count, total.returned_count};
+    return totals;
+  }
+
+  static constexpr ObjectId stash = RecordedCity::stash;
   RecordedCity city{1};
   ReturnInputs inputs = city.make_inputs();
   ObjectId victim = city.get_players()[0];
   ObjectId thief = city.get_players()[1];
+  ObjectId bystander = city.get_players()[2];
 };
 
 TEST_F(ReturnConfirmationTest, OnlyTheDigestConfirmsWhileTheHistoryIsStalled) {
@@ -161,6 +217,96 @@ TEST_F(ReturnConfirmationTest, SuggestsAtMostTheNetDepositInASharedStash) {
   EXPECT_EQ(preview["sources"][0]["suggested_count"], 1);
   EXPECT_THAT(preview["warnings"].get<std::vector<std::string>>(),
               Contains(HasSubstr("in the stash is 1, so the other 9")));
+}
+
+TEST_F(ReturnConfirmationTest, ThiefTakesItsOwnDepositOutOfASharedStack) {
+  const std::uint64_t transfer = steal_coffee(4);
+  store_new_coffee(bystander, 5);
+  move_coffee(thief, stash, 4);
+  move_coffee(stash, thief, 4);
+
+  EXPECT_THAT(list_suggestions(transfer), ElementsAre(Pair(thief, 4)));
+}
+
+TEST_F(ReturnConfirmationTest, BystanderTakesItsOwnDepositOutOfASharedStack) {
+  const std::uint64_t transfer = steal_coffee(4);
+  move_coffee(thief, stash, 4);
+  store_new_coffee(bystander, 5);
+  move_coffee(stash, bystander, 2);
+  move_coffee(stash, bystander, 3);
+
+  EXPECT_THAT(list_suggestions(transfer), ElementsAre(Pair(stash, 4)));
+}
+
+TEST_F(ReturnConfirmationTest, SuggestsNoDepositOfABystanderInAnotherStack) {
+  const std::uint64_t transfer = steal_coffee(4);
+  store_new_coffee(bystander, 19);
+  move_coffee(thief, stash, 4);
+  ASSERT_EQ(city.get_store().get_held_ids(stash).size(), 2);
+  ASSERT_EQ(city.get_store().get(get_first_stack(stash)).data->quantity(), 4);
+  const ObjectId other_stack = city.get_store().get_held_ids(stash)[1];
+  city.run_rule(thief, [&](game::Transaction& transaction) {
+    game::transfer_units(transaction, other_stack, 4, stash, thief);
+  });
+
+  EXPECT_THAT(list_suggestions(transfer), IsEmpty());
+  EXPECT_EQ(ObjectId{preview_transfer(inputs, transfer, victim).sources.at(0).goods.root.id()},
+            thief);
+}
+
+TEST_F(ReturnConfirmationTest, SuggestsNoDepositOfABystanderAfterAThirdPlayersWithdrawal) {
+  city.register_player();
+  const std::uint64_t transfer = steal_coffee(4);
+  store_new_coffee(bystander, 5);
+  move_coffee(thief, stash, 4);
+  move_coffee(stash, city.get_players()[3], 3);
+
+  EXPECT_THAT(list_suggestions(transfer), ElementsAre(Pair(stash, 1)));
+}
+
+TEST_F(ReturnConfirmationTest, ReturnFromAStashCancelsTheThiefsDeposit) {
+  const std::uint64_t transfer = steal_coffee(4);
+  store_new_coffee(bystander, 3);
+  move_coffee(thief, stash, 4);
+  return_from_stash(transfer, 4);
+  move_coffee(stash, thief, 3);
+
+  EXPECT_EQ(read_totals(city.open_history()), (Totals{{thief, {0, 3, 0}}, {bystander, {3, 0, 0}}}));
+}
+
+TEST_F(ReturnConfirmationTest, ReturnFromAStashCancelsTheDepositOfALaterHolder) {
+  const std::uint64_t transfer = steal_coffee(4);
+  move_coffee(thief, bystander, 4);
+  store_new_coffee(thief, 3);
+  move_coffee(bystander, stash, 4);
+  return_from_stash(transfer, 4);
+
+  EXPECT_EQ(read_totals(city.open_history()), (Totals{{thief, {3, 0, 0}}, {bystander, {0, 0, 0}}}));
+}
+
+TEST_F(ReturnConfirmationTest, ReturnWithoutATransferIsNoWithdrawalOfItsRecipient) {
+  store_new_coffee(thief, 4);
+  return_from_stash(std::nullopt, 3);
+
+  EXPECT_EQ(read_totals(city.open_history()), (Totals{{victim, {0, 0, 3}}, {thief, {4, 0, 0}}}));
+}
+
+TEST_F(ReturnConfirmationTest, MigrationCorrectsTheTotalsOfEarlierReturns) {
+  const std::uint64_t transfer = steal_coffee(4);
+  store_new_coffee(bystander, 3);
+  move_coffee(thief, stash, 4);
+  return_from_stash(transfer, 4);
+  move_coffee(victim, RecordedCity::shop, 4);
+  return_from_stash(std::nullopt, 1);
+  const TemporaryDirectory directory;
+  const std::filesystem::path file = directory.get_path() / "history.sqlite";
+  city.open_history().copy_to(file);
+  history::Database(file, history::Database::Access::create)
+      .execute(
+          "UPDATE stash_totals SET stored_count = 9, taken_count = 9; PRAGMA user_version = 5");
+
+  EXPECT_EQ(read_totals(history::open_for_writing(file)),
+            (Totals{{victim, {0, 0, 1}}, {thief, {0, 0, 0}}, {bystander, {3, 0, 0}}}));
 }
 
 }  // namespace

@@ -276,8 +276,8 @@ TEST_F(IndexerTest, RefusesASecondWriterAnotherSchemaAndAnOversizedScene) {
   EXPECT_THROW(std::ignore = reader.read_scene({{}, 1'001, 0, 1}), std::invalid_argument);
   EXPECT_THROW(std::ignore = reader.read_scene({{}, 1, 0, start_us}), std::invalid_argument);
   const std::filesystem::path file = get_database_file(directory.get_path());
-  Database(file, Database::Access::create).execute("PRAGMA user_version = 6");
-  EXPECT_THAT([&] { HistoryReader{file}; }, throws_error_containing("has schema version 6"));
+  Database(file, Database::Access::create).execute("PRAGMA user_version = 99");
+  EXPECT_THAT([&] { HistoryReader{file}; }, throws_error_containing("has schema version 99"));
 }
 
 }  // namespace

@@ -26,9 +26,9 @@ struct Party {
 // The cash, or the units of one name, that a player has ever moved at one stash or trunk.
 struct StashTotal {
   Party player;
-  std::int64_t stored_count = 0;
+  std::int64_t stored_count = 0;  // Without what staff have returned of it to other players.
   std::int64_t taken_count = 0;
-  std::int64_t returned_count = 0;  // By staff, for others' withdrawals.
+  std::int64_t returned_count = 0;  // To this player, by staff.
 };
 
 // How much of a transfer staff have returned.
@@ -82,6 +82,7 @@ struct Entry {
   // Whether each root is a stash or trunk.
   bool is_source_stash = false;
   bool is_destination_stash = false;
+  bool is_staff_return = false;    // Also for a return without a ReturnMark.
   bool is_created_by_log = false;  // No transaction has created the item.
   // The player whose action began the chain of messages, or else an actor that is one; or 0.
   ObjectId causing_player{};

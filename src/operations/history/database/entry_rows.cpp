@@ -65,6 +65,17 @@ std::vector<Entry> read_entries(Database& database, Statement& rows,
   return entries;
 }
 
+// A restore may have raised the entry's sequence.
+std::optional<Entry> find_marked_entry(Database& database, const ReturnMark& mark) {
+  // The last condition is get_entry_id. The first row usually matches.
+  Statement row = database.prepare(
+      "SELECT * FROM entries WHERE sequence >= ? AND "
+      "printf('%016x-%d-%s%d', log_id, log_index, iif(ordinal < 0, 'o', 'e'), abs(ordinal)) = ?");
+  if (!row.bind(mark.sequence, mark.id).step()) return std::nullopt;
+  KeyLookup keys(database);
+  return read_entry(row, keys);
+}
+
 std::optional<std::string> format_contents(const Entry& entry) {
   if (!entry.contents) return std::nullopt;
   nlohmann::json items = nlohmann::json::array();

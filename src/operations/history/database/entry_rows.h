@@ -23,6 +23,8 @@ class KeyLookup {
 // `has_room`, which gets each entry that is read, returns false.
 [[nodiscard]] std::vector<Entry> read_entries(
     Database& database, Statement& rows, const std::function<bool(const Entry&)>& has_room = {});
+// Returns the transfer that `mark` names, if the history has it.
+[[nodiscard]] std::optional<Entry> find_marked_entry(Database& database, const ReturnMark& mark);
 // Returns the value of the column `contents`: [[ID, NAME, TYPE, QUANTITY, BALANCE], ...].
 [[nodiscard]] std::optional<std::string> format_contents(const Entry& entry);
 [[nodiscard]] std::uint64_t read_last_sequence(Database& database);

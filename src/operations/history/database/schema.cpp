@@ -159,21 +159,57 @@ void fill_stack_offsets(Database& database) {
 }
 
 // Entries have no kinds, so a stash is a root that has received a `store` or a recorded deposit.
-void fill_stash_tables(Database& database) {
-  Statement rows = database.prepare(
-      "WITH stashes AS MATERIALIZED (SELECT DISTINCT destination_root FROM entries WHERE "
-      "is_transfer AND destination_root != source_root AND "
-      "(action = 'store' AND source_root = actor OR depositors ->> '$[0][0]' = source_root)) "
-      "SELECT *, source_root IN stashes, destination_root IN stashes FROM entries WHERE "
-      "source_root IN stashes OR destination_root IN stashes ORDER BY sequence");
+constexpr auto version_3_stashes = R"(
+CREATE TEMPORARY TABLE stashes AS SELECT DISTINCT destination_root FROM entries
+  WHERE is_transfer AND destination_root != source_root AND
+    (action = 'store' AND source_root = actor OR depositors ->> '$[0][0]' = source_root);
+)";
+
+// Earlier versions counted a staff return from a stash as its recipient's withdrawal.
+constexpr auto version_5_stashes = R"(
+CREATE TEMPORARY TABLE stashes AS
+  SELECT stash FROM stash_totals UNION SELECT stash FROM stash_withdrawals;
+DELETE FROM stash_totals;
+DELETE FROM stash_withdrawals;
+)";
+
+// A return without a transfer has no mark, but its delivery has an outcome.
+constexpr auto is_staff_return = R"(
+name = 'transfer.deliver' AND (payload IS NOT NULL OR EXISTS (
+  SELECT 1 FROM entries AS outcome WHERE outcome.time_us = entries.time_us AND
+    (outcome.shard, outcome.log_index, outcome.transaction_index, outcome.actor, outcome.name) IS
+    (entries.shard, entries.log_index, entries.transaction_index, entries.actor, 'staff_outcome')))
+)";
+
+bool has_return_from_stash(Database& database) {
+  return database.query_integer(
+             fmt::format("SELECT count(*) FROM stash_withdrawals JOIN entries USING (sequence) "
+                         "WHERE {}",
+                         is_staff_return)) > 0;
+}
+
+void replay_stash_entries(Database& database) {
+  Statement rows = database.prepare(fmt::format(
+      "SELECT *, {}, source_root IN stashes, destination_root IN stashes FROM entries WHERE "
+      "source_root IN stashes OR destination_root IN stashes OR "
+      "is_transfer AND payload IS NOT NULL ORDER BY sequence",
+      is_staff_return));
   StashLedger ledger(database);
   KeyLookup keys(database);
   while (rows.step()) {
     Entry entry = read_entry(rows, keys);
+    entry.is_staff_return = rows.get_integer<bool>(rows.get_column_count() - 3);
     entry.is_source_stash = rows.get_integer<bool>(rows.get_column_count() - 2);
     entry.is_destination_stash = rows.get_integer<bool>(rows.get_column_count() - 1);
     ledger.apply_entry(entry, entry.sequence);
   }
+}
+
+// `stash_selection` creates the table `stashes`.
+void fill_stash_tables(Database& database, const char* stash_selection) {
+  database.execute(stash_selection);
+  replay_stash_entries(database);
+  database.execute("DROP TABLE stashes");
 }
 
 std::int64_t read_version(Database& database, const std::filesystem::path& file) {
@@ -213,10 +249,15 @@ Database open_for_writing(const std::filesystem::path& file) {
   if (version <= 2) database.execute(fmt::format("BEGIN IMMEDIATE; {} COMMIT", version_3_changes));
   if (version <= 3) {
     database.execute(fmt::format("BEGIN IMMEDIATE; {}", version_4_changes));
-    fill_stash_tables(database);
+    fill_stash_tables(database, version_3_stashes);
     database.execute("COMMIT");
   }
   if (version <= 4) database.execute(fmt::format("BEGIN IMMEDIATE; {} COMMIT", version_5_changes));
+  if (version <= 5) {
+    database.execute("BEGIN IMMEDIATE");
+    if (has_return_from_stash(database)) fill_stash_tables(database, version_5_stashes);
+    database.execute("PRAGMA user_version = 6; COMMIT");
+  }
   return database;
 }
 

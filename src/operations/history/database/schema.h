@@ -37,7 +37,7 @@
 
 namespace nimbara::history {
 
-inline constexpr int schema_version = 5;
+inline constexpr int schema_version = 6;
 
 // Returns whether `file` exists and has a schema version below 4.
 [[nodiscard]] bool predates_version_4(const std::filesystem::path& file);

@@ -3,8 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "operations/history/database/entry_rows.h"
-#include "operations/history/database/unit_ranges.h"
+#include "operations/history/database/deposit_order.h"
 
 namespace nimbara::history {
 namespace {
@@ -17,6 +16,7 @@ class UnitTracer {
       : transfer_id_(get_entry_id(transfer)),
         player_(player),
         keys_(database),
+        deposits_(database),
         select_entry_(database.prepare("SELECT * FROM entries WHERE sequence = ?")),
         select_next_sequence_(database.prepare(
             "SELECT sequence FROM participants JOIN entries USING (sequence) "
@@ -57,7 +57,7 @@ class UnitTracer {
     const bool is_in_bag = entry.item.id != stack;
     Ranges moved = std::exchange(stacks_[stack], {});
     if (!is_in_bag && (entry.name == "transfer.units" || is_burn(entry))) {
-      Ranges order = is_return ? moved : Ranges();
+      Ranges order = is_return ? moved : deposits_.find_own_units(entry);
       append_units(order, get_complement(order));
       const Ranges removed = get_first_units(order, std::abs(entry.quantity));
       add_units(stack, renumber_units(moved, get_complement(removed), 0), entry.sequence);
@@ -74,6 +74,7 @@ class UnitTracer {
   std::string transfer_id_;
   ObjectId player_;
   KeyLookup keys_;
+  DepositOrder deposits_;
   Statement select_entry_;
   Statement select_next_sequence_;
   std::map<ObjectId, Ranges> stacks_;

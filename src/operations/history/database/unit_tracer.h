@@ -1,8 +1,9 @@
 // Suggests where the units of a transfer are, after later moves, splits and merges.
 //
 // Units have no ids, so each stack counts as a queue: units join at its back, and leave from its
-// front. Only a staff return of the transfer takes the traced units first. That order is a
-// convention and no fact, so no return follows it without a confirmation.
+// front. A staff return of the transfer takes the traced units first, and a withdrawal from a stash
+// the player's own deposits. That order is a convention and no fact, so no return follows it
+// without a confirmation.
 #pragma once
 
 #include <map>

@@ -61,16 +61,17 @@ bool is_stash(const ObjectStore& store, ObjectId root) {
   return is_stash_kind(get_kind(store, root));
 }
 
-// Returns "" unless the message is a staff command that returns a transfer.
-std::string make_return_mark(const ObjectStore& store, MessageId id) {
+// Returns nothing unless the message is a staff return, and "" if that names no transfer.
+std::optional<std::string> make_return_mark(const ObjectStore& store, MessageId id) {
   const auto pending = store.get_messages().find(id);
   proto::MessagePayload payload;
   if (pending == store.get_messages().end() ||
-      !payload.ParseFromString(pending->second->payload())) {
-    return {};
+      !payload.ParseFromString(pending->second->payload()) ||
+      !payload.staff().command().has_restore()) {
+    return std::nullopt;
   }
   const proto::StaffCommand::Restore& restore = payload.staff().command().restore();
-  if (restore.transfer_id().empty()) return {};
+  if (restore.transfer_id().empty()) return "";
   return format_return_mark(
       {restore.transfer_id(), restore.transfer_sequence(), ObjectId{restore.recipient()}});
 }
@@ -363,13 +364,14 @@ void EntryExtractor::observe_operation(const proto::Batch& batch,
     actors_.push_back(find_actor(batch.transactions(static_cast<int>(actors_.size())), store));
   }
   if (operation.has_consume_message()) {
-    std::string mark = make_return_mark(store, MessageId{operation.consume_message().id()});
-    if (!mark.empty()) return_marks_[&transaction] = std::move(mark);
+    if (auto mark = make_return_mark(store, MessageId{operation.consume_message().id()}))
+      return_marks_[&transaction] = std::move(*mark);
   }
   append_timer_changes(transaction, operation, store, timer_changes_);
   const auto mark = return_marks_.find(&transaction);
   for (Entry& entry : describe_operation(store, operation)) {
-    if (entry.is_transfer && mark != return_marks_.end()) entry.payload = mark->second;
+    entry.is_staff_return = entry.is_transfer && mark != return_marks_.end();
+    if (entry.is_staff_return) entry.payload = mark->second;
     locate_entry(store, ObjectId{transaction.actor()}, entry);
     if (!entries_.empty() && entries_.back().transaction == &transaction) {
       name_split_or_merge(entries_.back().entry, entry);
