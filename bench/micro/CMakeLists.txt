@@ -25,6 +25,11 @@ target_link_libraries(history_benchmark PRIVATE nimbara_history_service)
 
 add_executable(checker_benchmark checker_benchmark.cpp)
 target_link_libraries(checker_benchmark PRIVATE nimbara_checker nimbara_game CLI11::CLI11)
+
+get_directory_property(benchmarks BUILDSYSTEM_TARGETS)
+foreach(benchmark ${benchmarks})
+  nimbara_reuse_headers(${benchmark} library_headers)
+endforeach()
 if(NOT NIMBARA_SANITIZERS)
   # As the nimbara executable does.
   target_link_libraries(apply_benchmark PRIVATE ${JEMALLOC_LIBRARY})

@@ -6,12 +6,13 @@ foreach(library nimbara_client nimbara_core nimbara_net nimbara_protocol)
 endforeach()
 
 # It compiles the C++ client again, against its own copy of the schemas.
-get_target_property(client_sources nimbara_client SOURCES)
+file(GLOB client_sources CONFIGURE_DEPENDS ../cpp/*.cpp)
 add_library(nimbara_c SHARED nimbara.cpp update_collector.cpp ${client_sources}
             ../../src/protocol/codec/client_rows.cpp ../../src/protocol/codec/conversions.cpp
             ../../src/protocol/codec/posture.cpp ../../src/protocol/codec/state_patch.cpp
             ../../src/protocol/codec/view_sections.cpp)
 include(private_schemas.cmake)
+nimbara_enable_unity(nimbara_c)
 target_include_directories(nimbara_c PRIVATE ../cpp)
 target_compile_options(nimbara_c PRIVATE -fno-semantic-interposition)
 target_link_libraries(nimbara_c PRIVATE nimbara_net protobuf::libprotobuf)

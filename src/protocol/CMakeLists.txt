@@ -11,6 +11,9 @@ foreach(schema ${schemas})
     COMMAND protobuf::protoc --proto_path=${CMAKE_SOURCE_DIR}/src
             --cpp_out=${generated_directory} ${schema}
     DEPENDS ${schema})
-  target_sources(nimbara_protocol PRIVATE ${prefix}.pb.cc)
+  list(APPEND generated_sources ${prefix}.pb.cc)
 endforeach()
+add_custom_target(nimbara_schemas DEPENDS ${generated_sources})
+add_dependencies(nimbara_protocol nimbara_schemas)
+target_sources(nimbara_protocol PRIVATE ${generated_sources})
 target_include_directories(nimbara_protocol SYSTEM PUBLIC $<BUILD_INTERFACE:${generated_directory}>)
