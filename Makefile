@@ -27,7 +27,7 @@ stage_goals := $(filter test lint fuzz,$(MAKECMDGOALS))
 export PRESET FUZZ_SECONDS TIDY_FILES
 export JOBS := $(JOBS)
 export STAGE_DIRECTORY := build/stages
-export CCACHE_PREFIX ?= $(CURDIR)/scripts/with_job_slot.sh
+export CCACHE_PREFIX ?= $(CURDIR)/scripts/compile_in_job_slot.sh
 
 .PHONY: build run sdk check affected test fuzz lint stages failure-rates package compare install configure clean
 .NOTPARALLEL:
