@@ -93,6 +93,7 @@ The [manual](../docs) describes the present.
 ## Gateways and views
 
 - [When a gateway sends frames](gateway-rounds.md)
+- [View updates that were lost to late steps](late-steps.md)
 - [Gateways by area inside a shard](gateway-areas.md)
 - [Dividing the city among gateways](gateway-scale-out.md)
 - [Gateway threads](gateway-threads.md)
@@ -112,6 +113,7 @@ The [manual](../docs) describes the present.
 ## Network and clients
 
 - [Transport](transport.md)
+- [A faster tick, direct TLS records and UDP](tick-rate-and-transport.md)
 - [TLS handshakes of players](tls-handshakes.md)
 - [Join tokens, revocation and wss://](machine-credentials.md)
 - [Real packet loss](real-packet-loss.md)
