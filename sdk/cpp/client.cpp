@@ -521,6 +521,16 @@ std::uint64_t Client::send_action(const proto::Action& action) {
   return session_->first_sequence_ + session_->actions_.size() - 1;
 }
 
+bool Client::has_unsent_move() const {
+  return session_->has_unsent_move_ || !session_->gateways_.has_active_connection();
+}
+
+bool Client::has_unsent_action() const {
+  return !session_->actions_.empty() &&
+         (session_->unsent_sequence_ < session_->first_sequence_ + session_->actions_.size() ||
+          !session_->gateways_.has_active_connection());
+}
+
 void Client::set_poll_interval(Duration interval) {
   session_->gateways_.set_poll_interval(interval);
 }

@@ -78,6 +78,9 @@ class Client final : public Process {
   // Returns the action's sequence. Actions beyond max_action_window wait in a queue. If that is
   // full, it returns 0 and drops the action. Throws std::runtime_error above 16,384 bytes.
   std::uint64_t send_action(const proto::Action& action);
+  // Return whether the latest move, or any action, still waits for a connection or for its pacer.
+  [[nodiscard]] bool has_unsent_move() const;
+  [[nodiscard]] bool has_unsent_action() const;
   // Sends the latest move, or an earlier action, again with its original sequence.
   void repeat_move();
   void repeat_action(std::uint64_t sequence, const proto::Action& action);

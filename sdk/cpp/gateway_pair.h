@@ -49,6 +49,7 @@ class GatewayPair {
   }
 
   [[nodiscard]] std::uint64_t get_login_epoch() const { return proof_ ? proof_->login_epoch() : 0; }
+  [[nodiscard]] bool has_active_connection() const { return static_cast<bool>(active_); }
   [[nodiscard]] std::string get_active_address() const { return get_address(active_); }
   [[nodiscard]] std::string get_standby_address() const { return get_address(standby_); }
   [[nodiscard]] std::uint64_t get_received_byte_count() const { return received_byte_count_; }
