@@ -123,8 +123,9 @@ void Player::send_move(Point velocity_mps, Instant scheduled_time) {
   const Instant send_time = environment_.get_time();
   const std::uint64_t sequence = get_client().send_move(velocity, heading_);
   if (recorder_) {
-    recorder_->record_move(
-        {sequence, scheduled_time, send_time, velocity, environment_.get_time() - send_time});
+    recorder_->record_move({sequence, scheduled_time, send_time, velocity,
+                            get_client().has_unsent_move() ? withheld_send_duration
+                                                           : environment_.get_time() - send_time});
   }
   plan_duplicate({});
 }
@@ -137,7 +138,9 @@ std::uint64_t Player::send_action(const proto::Action& action, Instant scheduled
   if (recorder_) {
     recorder_->record_action({sequence, scheduled_time, send_time, action.SerializeAsString(),
                               labels.is_intended_invalid, labels.burst_number,
-                              environment_.get_time() - send_time});
+                              get_client().has_unsent_action()
+                                  ? withheld_send_duration
+                                  : environment_.get_time() - send_time});
   }
   plan_duplicate({sequence, action});
   return sequence;

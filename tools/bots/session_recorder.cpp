@@ -78,9 +78,9 @@ void SessionRecorder::record_frame(const ViewFrame& frame, const Client& client)
     for (const ObjectId id : frame.removals) recorder_.record_view_removal(id);
   }
   instance_ = client.get_private_state().pose.instance;
+  recorder_.record_frame_timing({time, stamp_lag_.value_or(Duration{}),
+                                 environment_.get_time() - time, message_fingerprint_});
   if (recorder_.is_sampled()) {
-    recorder_.record_frame_timing({time, stamp_lag_.value_or(Duration{}),
-                                   environment_.get_time() - time, message_fingerprint_});
     for (const ObjectUpdate& update : frame.updates) recorder_.prefetch_object(update.view_index);
   }
   for (const ObjectUpdate& update : frame.updates) {

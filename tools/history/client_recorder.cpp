@@ -124,6 +124,7 @@ void ClientRecorder::prefetch_state() const {
   };
   prefetch_end(history_.moves);
   prefetch_end(history_.own_updates);
+  prefetch_end(history_.frame_timings);
   prefetch_end(history_.downlink_bytes_per_second);
   if (character_number_) __builtin_prefetch(&last_updates_[*character_number_], 1);
 }

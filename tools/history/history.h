@@ -19,6 +19,9 @@ namespace nimbara::bench {
 
 // ---- Clients. ClientRecorder (client_recorder.h) fills these.
 
+// The send_duration of an input that the client library did not write to a socket at once.
+inline constexpr Duration withheld_send_duration{-1};
+
 // Its result is the first own update whose last_move_sequence covers `sequence`.
 struct MoveInput {
   std::uint64_t sequence = 0;
@@ -97,7 +100,7 @@ struct FrameTiming {
   Instant time;           // The timestamp of the frame and of its contents.
   Duration stamp_lag{};   // The frame arrived at most this long before `time`.
   Duration decode_lag{};  // From `time` until the bot's view had the frame.
-  // The fingerprint of the message that completed the frame.
+  // The fingerprint of the message that completed the frame; 0 unless the client is sampled.
   std::uint64_t message_fingerprint = 0;
 };
 
@@ -158,7 +161,7 @@ struct ClientHistory {
   std::uint64_t tick_order_violation_count = 0;
   std::vector<TickOrderViolation> tick_order_violations;  // The first few.
   std::vector<std::string> view_chunks;                   // See view_log.h.
-  std::deque<FrameTiming> frame_timings;                  // Only with is_sampled.
+  std::deque<FrameTiming> frame_timings;
 };
 
 // ---- Harness
@@ -258,6 +261,8 @@ struct HarnessRecord {
   std::vector<OverloadRecord> overloads;
   // By shard: the answer to a StatusRequest with includes_objects after the drain, or an empty one.
   std::vector<proto::Status> final_reads;
+  // Bounds the difference of two clients' aligned clocks. A history file omits it.
+  Duration client_clock_error{};
 };
 
 struct History {

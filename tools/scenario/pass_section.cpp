@@ -117,12 +117,19 @@ std::vector<Criterion> read_criteria(const TableReader& pass, std::string_view k
 }  // namespace
 
 void read_pass_conditions(const TableReader& root, Scenario& scenario) {
-  const TableReader table = root.get_table("pass", {"promises", "validity", "criteria"});
+  const TableReader table =
+      root.get_table("pass", {"promises", "validity", "criteria", "reference_counts"});
   std::string promises;
   table.read("promises", promises);
   if (promises != "all") table.fail("promises", "is \"" + promises + "\", expected \"all\"");
   scenario.pass.validity = read_criteria(table, "validity", scenario);
   scenario.pass.criteria = read_criteria(table, "criteria", scenario);
+  for (const TableReader& entry : table.get_tables("reference_counts", {"action_class", "count"})) {
+    entry.require_keys({"action_class", "count"});
+    std::string name;
+    entry.read("action_class", name);
+    entry.read("count", scenario.pass.reference_counts[name]);
+  }
 }
 
 }  // namespace nimbara::bench

@@ -368,6 +368,8 @@ struct Criterion {
 struct PassConditions {
   std::vector<Criterion> validity;
   std::vector<Criterion> criteria;
+  // By action class: the input_count of a run whose bots did not lag.
+  std::map<std::string, std::int64_t> reference_counts;
 };
 
 struct Operations {

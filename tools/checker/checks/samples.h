@@ -17,6 +17,8 @@ enum class Series : std::uint8_t {
   generator_send_lag,
   generator_stamp_lag,
   generator_decode_lag,
+  inputs_over_25ms,  // Of `weight` scheduled inputs, like the next.
+  inputs_over_250ms,
   generator_cpu_seconds,  // As cpu_seconds.
   generator_memory,
   steering_steps,  // A sample of `weight` steps.

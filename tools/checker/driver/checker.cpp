@@ -40,6 +40,7 @@
 #include "tools/checker/checks/view_audit.h"
 #include "tools/checker/checks/world_samples.h"
 #include "tools/checker/driver/criteria.h"
+#include "tools/checker/driver/lag_rule.h"
 #include "tools/checker/driver/log_merge.h"
 
 namespace nimbara::bench {
@@ -79,7 +80,8 @@ class StageRunner {
   const ProgressCallback& report_progress_;
 };
 
-SampleSet collect_samples(const RunContext& context, const ProgressCallback& report_progress) {
+SampleSet collect_samples(const Scenario& scenario, const RunContext& context,
+                          const ProgressCallback& report_progress) {
   SampleSet all_samples;
   StageRunner runner(all_samples, report_progress);
   const std::vector<ClientFacts>& clients = context.clients;
@@ -89,6 +91,9 @@ SampleSet collect_samples(const RunContext& context, const ProgressCallback& rep
     check_client(*clients[index].history, context.timeline, true, context.findings);
     event_check.audit_client(context, clients[index]);
     collect_generator_lags(context, clients[index], samples);
+    const Cohort* cohort = find_by_name(scenario.cohorts, clients[index].history->cohort);
+    collect_late_inputs(context, clients[index], cohort == nullptr ? 0 : cohort->move_input_hz,
+                        samples);
     observable_inputs[index] = audit_inputs(context, clients[index], samples);
   });
   const MotionAudit motion_audit(context);
@@ -151,7 +156,7 @@ Report check_run(const Scenario& scenario, const History& history, std::vector<D
     if (!has_causing_fault(context, rejection)) report_rejection(rejection, findings);
   }
   check_shared_outcomes(history, timeline, findings);
-  SampleSet samples = collect_samples(context, report_progress);
+  SampleSet samples = collect_samples(scenario, context, report_progress);
   const Metrics metrics(context, samples, audit_faults(context, samples));
   check_measured_promises(context, metrics);
 
@@ -159,6 +164,7 @@ Report check_run(const Scenario& scenario, const History& history, std::vector<D
   report.promises = findings.summarize_promises();
   metrics.summarize_run(report);
   report.criteria = evaluate_criteria(scenario.pass, history.harness, metrics);
+  apply_lag_rule(scenario.pass, history.harness.client_clock_error, report);
   report.verdict = decide_verdict(report);
   return report;
 }

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <set>
 
+#include "tools/checker/driver/lag_rule.h"
 #include "tools/scenario/names.h"
 
 namespace nimbara::bench {
@@ -166,7 +167,9 @@ RunVerdict decide_verdict(const Report& report) {
   if (std::ranges::count(report.promises, PromiseStatus::violated, &PromiseResult::status) > 0) {
     return RunVerdict::fail;
   }
-  if (has_failure(CriterionLevel::validity)) return RunVerdict::inconclusive;
+  if (has_failure(CriterionLevel::validity)) {
+    return counts_despite_lag(report) ? RunVerdict::pass_with_lag : RunVerdict::inconclusive;
+  }
   return has_failure(CriterionLevel::required) || has_failure(CriterionLevel::target)
              ? RunVerdict::fail
              : RunVerdict::pass;

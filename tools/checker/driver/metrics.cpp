@@ -14,10 +14,12 @@
 // - generator_lag_p99_ms: The sum of the next two: what the bots add to a latency.
 // - generator_send_lag_p99_ms: From an input's scheduled time until its write to the socket has
 //   returned.
-// - generator_stamp_lag_p99_ms: How long before its timestamp a sampled client's frame may have
-//   arrived; 0 if the kernel stamped it.
+// - generator_stamp_lag_p99_ms: How long before its timestamp a frame may have arrived; 0 if the
+//   kernel stamped it.
 // - generator_decode_lag_p99_ms: From that timestamp until the bot has decoded the frame. No
 //   latency contains it, but it delays acknowledgements and reactions.
+// - inputs_sent_within_25ms_fraction, inputs_sent_within_250ms_fraction: Of the inputs that the
+//   scenario schedules. One that a bot skips, or that its client library withholds, is unsent.
 // - generator_cpu_cores_mean, generator_memory_peak_mib: The CPU time and resident memory of the
 //   processes that run the bots, the fault injection and its proxy.
 // - steering_step_fraction: The fraction of the saved steps of moving objects whose velocity
@@ -107,7 +109,7 @@ struct SampledMetric {
 };
 
 // clang-format off
-constexpr std::array<SampledMetric, 45> sampled_metrics{{
+constexpr std::array<SampledMetric, 47> sampled_metrics{{
     {"move_latency_p99_ms", Series::move_latency, Reduction::p99, Scope::steady},
     {"transaction_latency_p99_ms", Series::transaction_latency, Reduction::p99, Scope::steady},
     {"observer_latency_p99_ms", Series::observer_latency, Reduction::p99, Scope::steady},
@@ -115,6 +117,8 @@ constexpr std::array<SampledMetric, 45> sampled_metrics{{
     {"generator_send_lag_p99_ms", Series::generator_send_lag, Reduction::p99, Scope::all},
     {"generator_stamp_lag_p99_ms", Series::generator_stamp_lag, Reduction::p99, Scope::all},
     {"generator_decode_lag_p99_ms", Series::generator_decode_lag, Reduction::p99, Scope::all},
+    {"inputs_sent_within_25ms_fraction", Series::inputs_over_25ms, Reduction::complement, Scope::all},
+    {"inputs_sent_within_250ms_fraction", Series::inputs_over_250ms, Reduction::complement, Scope::all},
     {"generator_cpu_cores_mean", Series::generator_cpu_seconds, Reduction::ratio, Scope::all},
     {"generator_memory_peak_mib", Series::generator_memory, Reduction::maximum, Scope::all},
     {"steering_step_fraction", Series::steering_steps, Reduction::ratio, Scope::all},
@@ -564,6 +568,12 @@ void Metrics::summarize_action_classes(Report& report) const {
       values[fmt::format("{}_sample_count", prefix)] = static_cast<double>(group.size());
       values[fmt::format("{}_p50_ms", prefix)] = get_percentile(group, 0.5);
       values[fmt::format("{}_p99_ms", prefix)] = get_percentile(group, 0.99);
+    }
+  }
+  for (const Series series : {Series::move_latency, Series::transaction_latency}) {
+    for (const auto& [category, group] : group_by_category(select_samples(series, {}))) {
+      report.action_classes[get_class_name(category)]["input_count"] =
+          static_cast<double>(group.size());
     }
   }
   for (const auto& [category, group] :

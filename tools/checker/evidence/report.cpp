@@ -16,7 +16,7 @@ std::string_view get_status_name(PromiseStatus status) {
 }
 
 std::string_view get_verdict_name(RunVerdict verdict) {
-  constexpr std::array<std::string_view, 3> names{"pass", "fail", "inconclusive"};
+  constexpr std::array<std::string_view, 4> names{"pass", "fail", "inconclusive", "pass_with_lag"};
   return names[static_cast<std::size_t>(verdict)];
 }
 

@@ -13,7 +13,7 @@ namespace nimbara::bench {
 inline constexpr int promise_count = 26;
 
 enum class PromiseStatus : std::uint8_t { held, violated, not_exercised };
-enum class RunVerdict : std::uint8_t { pass, fail, inconclusive };
+enum class RunVerdict : std::uint8_t { pass, fail, inconclusive, pass_with_lag };
 
 struct PromiseResult {
   PromiseStatus status = PromiseStatus::not_exercised;
@@ -23,7 +23,7 @@ struct PromiseResult {
 };
 
 struct CriterionResult {
-  std::string level;  // "validity", "required", "target" or "advisory".
+  std::string level;  // "validity", "required", "target", "advisory" or "lag".
   std::string metric;
   std::string filters;          // For example "scope=steady zone=plaza".
   std::optional<double> value;  // Absent without a sample, which does not pass. May be infinite.
