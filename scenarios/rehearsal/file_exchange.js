@@ -1,5 +1,5 @@
 // Moves a rehearsal's files between its machines. The coordinator keeps them in one directory.
-import { createHash, timingSafeEqual } from "node:crypto";
+import { createHash, randomUUID, timingSafeEqual } from "node:crypto";
 import { once } from "node:events";
 import fs from "node:fs";
 import http from "node:http";
@@ -9,16 +9,36 @@ import { setTimeout } from "node:timers/promises";
 
 import { stampResponse } from "./clock.js";
 
-const retryIntervalMs = 1000;
+const retryIntervalMs = 200;
+const pollIntervalMs = 50;
+// A request for a missing file is answered when the file appears, or after this time.
+const maxRequestWaitMs = 20_000;
+
+// Returns whether `file` exists within timeoutMs.
+export async function waitForLocalFile(file, timeoutMs = Infinity) {
+  const deadlineMs = Date.now() + timeoutMs;
+  while (!fs.existsSync(file)) {
+    if (Date.now() > deadlineMs) return false;
+    await setTimeout(pollIntervalMs);
+  }
+  return true;
+}
+
+// The file appears only when it is complete.
+export function writeCompleteFile(file, text) {
+  fs.writeFileSync(`${file}.partial`, text);
+  fs.renameSync(`${file}.partial`, file);
+}
 
 function hashText(text) {
   return createHash("sha256").update(text).digest();
 }
 
-// The file appears only when it is complete.
+// Likewise. Several transfers of one file may overlap.
 async function saveStream(stream, file) {
-  await pipeline(stream, fs.createWriteStream(`${file}.partial`));
-  fs.renameSync(`${file}.partial`, file);
+  const partialFile = `${file}.${randomUUID()}.partial`;
+  await pipeline(stream, fs.createWriteStream(partialFile));
+  fs.renameSync(partialFile, file);
 }
 
 // Serves GET, HEAD and PUT of the files in `directory` to clients that have `secret`.
@@ -34,7 +54,7 @@ export async function serveFiles({ host, port, secret }, directory) {
     } else if (request.method === "PUT") {
       await saveStream(request, file);
       response.end();
-    } else if (fs.existsSync(file)) {
+    } else if (await waitForLocalFile(file, maxRequestWaitMs)) {
       await pipeline(request.method === "GET" ? fs.createReadStream(file) : [], response);
     } else {
       response.writeHead(404).end();
@@ -67,6 +87,11 @@ export class FileExchange {
 
   downloadFile(name) {
     return this.#transferWithRetries("GET", name);
+  }
+
+  async fetchText(name) {
+    await this.downloadFile(name);
+    return fs.readFileSync(path.join(this.#directory, name), "utf8");
   }
 
   waitForFile(name) {

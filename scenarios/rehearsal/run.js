@@ -4,10 +4,11 @@
 import fs from "node:fs";
 import path from "node:path";
 import { fileURLToPath } from "node:url";
+import { setTimeout } from "node:timers/promises";
 import { parseArgs } from "node:util";
 
 import { compareClocks } from "./clock.js";
-import { FileExchange, serveFiles } from "./file_exchange.js";
+import { FileExchange, serveFiles, waitForLocalFile, writeCompleteFile } from "./file_exchange.js";
 import { Operations } from "./operations.js";
 import { runCommand, SupervisedServer } from "./processes.js";
 
@@ -17,8 +18,10 @@ const usage = `usage: NIMBARA_REHEARSAL_SECRET=TEXT run.js SCENARIO DIRECTORY --
   --executable FILE    The nimbara binary (build/release/nimbara)
   --seed N             Replaces the scenario's seed
   --shard-count N      Must equal the scenario's (1)
-  --first-port N       The coordinator's port; replicas and then gateways take the next ones (7100)
-  --setup-s N          Seconds from the start of the last server until the load (30)
+  --first-port N       The coordinator's TCP port; replicas and then gateways take the next ones.
+                       The shares of --bots take the UDP ports from N on (7100)
+  --login-spread-s N   Seconds between the logins of the first share and those of the last (0)
+  --packet-loss        The network loses packets, so a frame's time is that of its read
   --restart-after-s N  Seconds until a server that has exited is restarted (5)
   --timeout-s N        The longest wait for another machine, or for the end of the load (3600)
   --faults FILE        The list of injected faults, which the coordinator reads after the load
@@ -26,10 +29,12 @@ const usage = `usage: NIMBARA_REHEARSAL_SECRET=TEXT run.js SCENARIO DIRECTORY --
 
 The exit code is that of nimbara bench, or 2 if a step before the check failed.`;
 const hostOptions = ["replicas", "gateways", "nodes", "bots"];
+// The time that the shares get to learn of the load's start.
+const startDelayS = 3;
 const numberDefaults = {
   "shard-count": 1,
   "first-port": 7100,
-  "setup-s": 30,
+  "login-spread-s": 0,
   "restart-after-s": 5,
   "timeout-s": 3600,
 };
@@ -47,7 +52,10 @@ function parseOptions() {
   ];
   const { values, positionals } = parseArgs({
     allowPositionals: true,
-    options: Object.fromEntries(names.map((name) => [name, { type: "string" }])),
+    options: {
+      ...Object.fromEntries(names.map((name) => [name, { type: "string" }])),
+      "packet-loss": { type: "boolean" },
+    },
   });
   const secret = process.env.NIMBARA_REHEARSAL_SECRET;
   if (
@@ -69,12 +77,13 @@ function parseOptions() {
       path.resolve(positionals[0]),
       ...(values.seed ? [`--seed=${values.seed}`] : []),
     ],
+    lossArguments: values["packet-loss"] ? ["--packet-loss"] : [],
     faultArguments: values.faults ? [`--faults=${path.resolve(values.faults)}`] : [],
   };
   for (const name of hostOptions) options[name] = values[name].split(",");
   for (const [name, defaultValue] of Object.entries(numberDefaults)) {
     options[name] = Number(values[name] ?? defaultValue);
-    if (!(options[name] > 0))
+    if (!(options[name] > 0) && options[name] !== defaultValue)
       throw new Error(`--${name} is "${values[name]}", expected a positive number`);
   }
   const hosts = [...hostOptions.flatMap((name) => options[name]), options.operationsHost];
@@ -152,17 +161,32 @@ class Machine {
     this.exchange = new FileExchange(this.coordinator, ".", options["timeout-s"]);
   }
 
-  // Returns the exit code: on the coordinator that of the check.
+  // Returns the exit code: on the coordinator that of the check. A failure ends every machine's run.
+  async runUntilFailure() {
+    const waitForFailure = async () => {
+      await new FileExchange(this.coordinator, ".", Infinity).downloadFile("failure");
+      return new Error(fs.readFileSync("failure", "utf8"));
+    };
+    const publishFailure = async (error) => {
+      fs.writeFileSync("failure", `${this.options.host} failed: ${error.message}`);
+      await new FileExchange(this.coordinator, ".", 1).uploadFile("failure").catch(() => {});
+      return error;
+    };
+    const outcome = await Promise.race([
+      this.runRehearsal().catch(publishFailure),
+      waitForFailure(),
+    ]);
+    if (!(outcome instanceof Error)) return outcome;
+    await setTimeout(1000); // The coordinator answers the other machines meanwhile.
+    throw outcome;
+  }
+
   async runRehearsal() {
     const { host, bots, operationsHost } = this.options;
     const isCoordinator = host === this.coordinator.host;
     if (isCoordinator) await this.prepareCity();
     // After a power loss, the script continues with the data on the disk.
-    if (!fs.existsSync("city")) {
-      await this.exchange.downloadFile("city.tar");
-      await runCommand(["tar", "--extract", "--file=city.tar"]);
-      await runCommand(["sync", "--file-system", "city"]);
-    }
+    if (!fs.existsSync("city.ready")) await this.installCity();
     const [exitCode] = await Promise.all([
       isCoordinator ? this.coordinateRun() : 0,
       ...this.servers.map((server) => server.host === host && this.runServer(server)),
@@ -194,10 +218,24 @@ class Machine {
       "city",
       `--replicas=${joinField(this.selectServers("replica"), "address")}`,
       `--gateways=${joinField(this.selectServers("gateway"), "address")}`,
+      "--without-data",
     ]);
     await runCommand(["tar", "--create", "--file=city.tar", "--exclude=authority", "city"]);
     await serveFiles(this.coordinator, "exchange");
     await this.exchange.uploadFile("city.tar");
+  }
+
+  // The archive has only the configuration and the credentials.
+  async installCity() {
+    await this.exchange.downloadFile("city.tar");
+    await runCommand(["tar", "--extract", "--file=city.tar"]);
+    const replicas = this.selectServers("replica").filter(({ host }) => host === this.options.host);
+    if (replicas.length > 0) {
+      fs.rmSync("city/data", { recursive: true, force: true });
+      await this.runStep("format", ["city", `--replica-indexes=${joinField(replicas, "index")}`]);
+    }
+    fs.writeFileSync("city.ready", "");
+    await runCommand(["sync", "--file-system", "city"]);
   }
 
   async runServer({ name, role, arguments: serverArguments }) {
@@ -231,23 +269,45 @@ class Machine {
       await this.exchange.uploadFile(`${name}.${extension}`);
   }
 
+  // Relays the barriers of `rehearse bots` to the coordinator.
+  async relayBarriers(name, index) {
+    const { localUs, referenceUs } = await compareClocks(this.coordinator);
+    for (const barrier of ["login", "load"]) {
+      await waitForLocalFile(`${name}.${barrier}.reached`);
+      await this.exchange.uploadFile(`${name}.${barrier}.reached`);
+      const text = await this.exchange.fetchText(`${barrier}.passed`);
+      if (barrier === "login") {
+        const fraction = index / Math.max(this.options.bots.length - 1, 1);
+        await setTimeout(fraction * this.options["login-spread-s"] * 1000);
+      }
+      const localTimeS = Number(text) + (localUs - referenceUs) / 1e6;
+      writeCompleteFile(`${name}.${barrier}.passed`, `${localTimeS}`);
+    }
+  }
+
   async runBots(index) {
-    await this.publishText(`bots-${index}.ready`, "");
-    await this.exchange.downloadFile(`bots-${index}.start`);
-    await this.runStep("bots", [
-      "city",
-      `--history=bots-${index}.history`,
-      `--share-index=${index}`,
-      `--share-count=${this.options.bots.length}`,
-      `--start-time=${fs.readFileSync(`bots-${index}.start`, "utf8")}`,
+    const { bots, lossArguments } = this.options;
+    const name = `bots-${index}`;
+    const addresses = bots.map((host, share) => `${host}:${this.coordinator.port + share}`);
+    await Promise.all([
+      this.relayBarriers(name, index),
+      this.runStep("bots", [
+        "city",
+        `--history=${name}.history`,
+        `--share-index=${index}`,
+        `--share-count=${bots.length}`,
+        `--share-addresses=${addresses.join(",")}`,
+        `--barrier-prefix=${name}`,
+        ...lossArguments,
+      ]),
     ]);
-    await this.exchange.uploadFile(`bots-${index}.history`);
+    await this.exchange.uploadFile(`${name}.history`);
   }
 
   async runOperations() {
     const { executable, host } = this.options;
     const metricsPort = this.coordinator.port + 1 + this.servers.length;
-    await this.exchange.waitForFile("bots-0.start");
+    await this.exchange.waitForFile("login.passed");
     const operations = new Operations(
       executable,
       `${host}:${metricsPort}`,
@@ -273,9 +333,10 @@ class Machine {
       return owners.map(({ name }) => `exchange/${name}.${extension}`);
     };
     await collectFiles(this.servers, "pid");
-    await collectFiles(shares, "ready");
-    const startTimeS = Date.now() / 1000 + this.options["setup-s"];
-    for (const { name } of shares) await this.publishText(`${name}.start`, `${startTimeS}`);
+    await collectFiles(shares, "login.reached");
+    await this.publishText("login.passed", `${Date.now() / 1000}`);
+    await collectFiles(shares, "load.reached");
+    await this.publishText("load.passed", `${Date.now() / 1000 + startDelayS}`);
     const histories = await collectFiles(shares, "history");
     const operationsFailures = await this.finishOperations();
     await this.publishText("stop", "");
@@ -300,7 +361,7 @@ try {
   process.chdir(options.directory);
   if (fs.existsSync("finished"))
     throw new Error(`${options.directory} has an earlier run; expected a new directory`);
-  const exitCode = await new Machine(options).runRehearsal();
+  const exitCode = await new Machine(options).runUntilFailure();
   fs.writeFileSync("finished", "");
   process.exit(exitCode);
 } catch (error) {

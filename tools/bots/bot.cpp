@@ -294,9 +294,8 @@ void Bot::publish_state() {
 void Bot::publish_vehicle(ObjectId vehicle) {
   if (!workload_.get_scenario().run.has_light_bots) return;
   TargetIndex& targets = workload_.get_targets();
-  if (vehicle != published_vehicle_) {
-    targets.add_riders(std::exchange(published_vehicle_, vehicle), -1);
-    targets.add_riders(vehicle, 1);
+  if (std::exchange(published_vehicle_, vehicle) != vehicle) {
+    workload_.publish_vehicle(context_.player_index, vehicle);
   }
   if (vehicle == ObjectId{}) return;
   const Client& client = player_.get_client();

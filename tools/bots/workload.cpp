@@ -46,7 +46,8 @@ Workload::Workload(Scenario scenario)
       targets_(world_),
       objects_by_kind_(proto::Kind_ARRAYSIZE),
       positions_(world_.players.size()),
-      statuses_(world_.players.size()) {
+      statuses_(world_.players.size()),
+      vehicles_(world_.players.size()) {
   start_time_[0] = Instant::max();
   for (const proto::Object& object : world_.world.objects()) {
     objects_by_kind_[object.data().kind()].push_back(ObjectId{object.id()});
@@ -170,6 +171,12 @@ void Workload::publish_status(std::size_t player_index, PlayerStatus status) {
   if (statuses_[player_index] != status) statuses_[player_index] = status;
 }
 
+void Workload::publish_vehicle(std::size_t player_index, ObjectId vehicle) {
+  if (vehicles_[player_index] == vehicle) return;
+  targets_.add_riders(vehicles_[player_index].exchange(vehicle), -1);
+  targets_.add_riders(vehicle, 1);
+}
+
 std::vector<Target> Workload::list_online_players(Point center, double radius_m) const {
   std::vector<Target> players;
   for (std::size_t index = 0; index < positions_.size(); ++index) {
@@ -246,11 +253,16 @@ proto::PartitionMap Workload::get_partitions() const {
 }
 
 HarnessRecord Workload::make_harness_record() const {
+  HarnessRecord record{.initial_world = world_.world};
+  describe_load(record);
+  return record;
+}
+
+void Workload::describe_load(HarnessRecord& record) const {
   const RunSettings& run = scenario_.run;
-  HarnessRecord record{.initial_world = world_.world,
-                       .load_start_time = start_time_[0],
-                       .load_end_time = to_instant(run.duration_s),
-                       .drain_end_time = to_instant(run.duration_s + run.drain_s)};
+  record.load_start_time = start_time_[0];
+  record.load_end_time = to_instant(run.duration_s);
+  record.drain_end_time = to_instant(run.duration_s + run.drain_s);
   for (const Zone& zone : scenario_.zones) {
     for (const Circle& circle : make_circles(zone, scenario_)) {
       record.zones[zone.name].push_back({to_position(circle.center), to_quanta(circle.radius_m)});
@@ -274,7 +286,6 @@ HarnessRecord Workload::make_harness_record() const {
     }
     record.overloads.push_back(std::move(overload));
   }
-  return record;
 }
 
 }  // namespace nimbara::bench

@@ -60,15 +60,22 @@ class Workload {
   // Returns Instant::max() for never_s and until start_load.
   [[nodiscard]] Instant to_instant(double time_s) const;
 
-  // Limits centroids to the players whose bots run in this process. Call it before they start.
+  // Limits centroids to the players whose bots run on this machine. Call it before they start,
+  // with ascending `indexes`.
   void set_local_players(std::vector<std::size_t> indexes) { local_players_ = std::move(indexes); }
+  [[nodiscard]] const std::vector<std::size_t>& get_local_players() const { return local_players_; }
   void publish_position(std::size_t player_index, Point position);
   [[nodiscard]] Point get_position(std::size_t player_index) const;
   [[nodiscard]] Point get_centroid(const std::string& cohort) const;
   void publish_status(std::size_t player_index, PlayerStatus status);
-  // The players of other shares are offline.
+  // A player of another share is offline until a PositionExchange publishes it.
   [[nodiscard]] PlayerStatus get_status(std::size_t player_index) const {
     return statuses_[player_index];
+  }
+  // `vehicle` is the one that the player rides, or 0. The targets count its riders.
+  void publish_vehicle(std::size_t player_index, ObjectId vehicle);
+  [[nodiscard]] ObjectId get_vehicle(std::size_t player_index) const {
+    return vehicles_[player_index];
   }
   [[nodiscard]] std::vector<Target> list_online_players(Point center, double radius_m) const;
 
@@ -85,6 +92,8 @@ class Workload {
 
   // Returns the fields of the record that follow from the scenario. Requires start_load.
   [[nodiscard]] HarnessRecord make_harness_record() const;
+  // Sets the same fields of `record`, except initial_world.
+  void describe_load(HarnessRecord& record) const;
 
  private:
   void plan_burst(const Burst& burst);
@@ -106,6 +115,7 @@ class Workload {
   SharedArray<std::atomic<Instant>> start_time_{1};
   SharedArray<AtomicPoint> positions_;
   SharedArray<std::atomic<PlayerStatus>> statuses_;
+  SharedArray<std::atomic<ObjectId>> vehicles_;
   mutable std::mutex status_mutex_;  // Guards the members below.
   HashMap<ObjectId, Point> npc_positions_;
   std::map<std::string, Point> npc_centroids_;  // By directed placement.

@@ -57,20 +57,41 @@ void add_prepare_step(CLI::App& app) {
   add_list_option(parser, "--gateways", options.gateway_addresses, "Gateways")
       ->type_name("ws://HOST:PORT")
       ->required();
+  parser.add_flag("--without-data", options.omits_data,
+                  "Leave the replicas' data to `format` on their machines");
+}
+
+void add_format_step(CLI::App& app) {
+  auto [parser, options] =
+      add_rehearsal_step(app, "format", "Generate replicas' data after `prepare --without-data`",
+                         bench::format_rehearsal);
+  add_list_option(parser, "--replica-indexes", options.replica_indexes, "This machine's replicas")
+      ->required();
 }
 
 void add_bots_step(CLI::App& app) {
   auto [parser, options] = add_rehearsal_step(
       app, "bots", "Run the scenario's bots and save their history", bench::record_rehearsal);
   parser.add_option("--history", options.history_file, "The file to write")->required();
+  bench::ShareOptions& share = options.share;
   auto* start_time = parser
-                         .add_option("--start-time", options.start_unix_time_s,
+                         .add_option("--start-time", share.start_unix_time_s,
                                      "Unix time of the load's start. Default: the end of the setup")
                          ->check(CLI::Range(0.0, 9e9));
-  add_number_option(parser, "--share-count", options.share_count, 1, 1'000, "Load machines")
-      ->needs(start_time);
-  add_number_option(parser, "--share-index", options.share_index, 0, 999,
+  parser
+      .add_option("--barrier-prefix", share.barrier_prefix,
+                  "Create PREFIX.login.reached and wait for PREFIX.login.passed. Once the bots are "
+                  "ready, do the same for PREFIX.load, whose second file has the start time")
+      ->type_name("PREFIX")
+      ->excludes(start_time);
+  add_number_option(parser, "--share-count", share.count, 1, 1'000, "Load machines");
+  add_number_option(parser, "--share-index", share.index, 0, 999,
                     "This machine's share of the players");
+  add_list_option(parser, "--share-addresses", share.addresses,
+                  "Each share's UDP address, at which light bots learn of the others' players")
+      ->type_name("HOST:PORT");
+  parser.add_flag("--packet-loss", share.has_packet_loss,
+                  "The network loses packets, so a frame's time is that of its read");
 }
 
 void print_fault_targets(const bench::TargetOptions& options) {
@@ -104,7 +125,8 @@ void add_rehearse_command(CLI::App& app) {
   CLI::App& parser =
       *app.add_subcommand("rehearse", "Run and check a scenario on several machines, step by step");
   parser.require_subcommand(1);
-  for (const auto add : {add_prepare_step, add_bots_step, add_target_step, add_check_step})
+  for (const auto add :
+       {add_prepare_step, add_format_step, add_bots_step, add_target_step, add_check_step})
     add(parser);
 }
 

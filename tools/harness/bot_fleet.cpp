@@ -14,9 +14,8 @@
 // objects, so leave the option off in a scenario that tests correctness.
 //
 // All bots of such a run take their targets from an index of the generated world, in which the bots
-// of the same machine publish their positions and vehicles, so the servers can't tell the two kinds
-// apart. Objects that churn creates are therefore no targets. With several shares, a bot trades
-// only within its share, and may try to mount a vehicle that another share has moved.
+// publish their positions and vehicles, so the servers can't tell the two kinds apart. Objects that
+// churn creates are therefore no targets. A PositionExchange adds the bots of other machines.
 //
 // The setup of such a run also waits, for at most 30 s, until the bots have dialled their standby
 // and advised gateways.
@@ -24,6 +23,8 @@
 
 #include <fmt/core.h>
 #include <sys/resource.h>
+
+#include <numeric>
 
 #include "auth/token.h"
 #include "tools/harness/downlink_limiter.h"
@@ -45,13 +46,19 @@ void check_descriptor_limit(std::size_t bot_count) {
       bot_count, 2 * bot_count, limit.rlim_max));
 }
 
-// The sample does not follow from the seed, so no server can know it.
-std::vector<bool> draw_sample(std::size_t bot_count) {
-  std::vector<bool> is_sampled(bot_count);
-  for (std::size_t index = 0; index < bot_count; index += bots_per_sampled_observer) {
-    is_sampled[index] = true;
+// Draws a tenth of each cohort, rounded up. The sample does not follow from the seed, so no server
+// can know it.
+std::vector<bool> draw_sample(const Workload& workload,
+                              const std::vector<std::size_t>& player_indexes) {
+  std::vector<std::size_t> order(player_indexes.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::shuffle(order.begin(), order.end(), std::mt19937_64(std::random_device()()));
+  std::vector<bool> is_sampled(order.size());
+  std::map<std::string, std::size_t> cohort_counts;
+  for (const std::size_t index : order) {
+    const std::string& cohort = workload.get_world().players[player_indexes[index]].cohort;
+    is_sampled[index] = cohort_counts[cohort]++ % bots_per_sampled_observer == 0;
   }
-  std::shuffle(is_sampled.begin(), is_sampled.end(), std::mt19937_64(std::random_device()()));
   return is_sampled;
 }
 
@@ -78,7 +85,7 @@ BotFleet::BotFleet(Workload& workload, const FleetOptions& options)
       gateway_links_.try_emplace(options.gateway_addresses[index], scenario.seed, index);
     }
   }
-  const std::vector<bool> is_sampled = draw_sample(bot_count);
+  const std::vector<bool> is_sampled = draw_sample(workload, options.player_indexes);
   for (std::size_t index = 0; index < bot_count; ++index) {
     const std::size_t player_index = options.player_indexes[index];
     const std::string token = sign_token(
@@ -98,7 +105,7 @@ BotFleet::BotFleet(Workload& workload, const FleetOptions& options)
     thread.add_bot(host, *bots_.back());
   }
   for (std::size_t index = 0; index < threads_.size(); ++index) {
-    threads_[index].start(options.thread_cpus[index]);
+    threads_[index].start(options.thread_cpus[index], options.has_packet_loss);
   }
 }
 

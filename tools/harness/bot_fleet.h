@@ -20,6 +20,7 @@ struct FleetOptions {
   bool records_history = true;
   bool is_talkative = false;
   std::vector<std::vector<int>> thread_cpus;  // As GeneratorCores::bot_thread_cpus.
+  bool has_packet_loss = false;               // As in BotThread::start.
 };
 
 // Returns the options with which those players join the cluster of `directory` from `cpus`.

@@ -27,7 +27,8 @@ class BotThread::EventStamper final : public Process {
   }
   void handle_message(ConnectionId connection, std::string_view message) override {
     queue_event({NetworkEvent::Type::message, connection, std::string(message)},
-                thread_.loop_.get_arrival());
+                thread_.has_packet_loss_ ? net::MessageArrival{Instant::clock::now()}
+                                         : thread_.loop_.get_arrival());
     if (++thread_.message_count_ % messages_per_timer_run == 0) thread_.run_due_timers();
   }
   void handle_disconnect(ConnectionId connection) override {
@@ -63,7 +64,8 @@ void BotThread::add_bot(net::Host& host, StampedProcess& bot) {
       *stampers_.emplace_back(std::make_unique<EventStamper>(*this, scheduler_.add_bot(bot))));
 }
 
-void BotThread::start(std::vector<int> cpus) {
+void BotThread::start(std::vector<int> cpus, bool has_packet_loss) {
+  has_packet_loss_ = has_packet_loss;
   completion_ = std::async(std::launch::async, &BotThread::run_bots, this, std::move(cpus));
 }
 

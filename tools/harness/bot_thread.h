@@ -19,7 +19,9 @@ class BotThread {
   // Call both before start. `bot` uses `host`, and must exist until the thread has ended.
   [[nodiscard]] net::Host& add_host(net::HostOptions options);
   void add_bot(net::Host& host, StampedProcess& bot);
-  void start(std::vector<int> cpus);
+  // With `has_packet_loss`, a frame's time is that of its read: the kernel's timestamp omits the
+  // wait for the retransmission of an earlier packet.
+  void start(std::vector<int> cpus, bool has_packet_loss = false);
 
   // Returns how many connections have opened, failed or ended. Any thread may call it.
   [[nodiscard]] std::size_t get_connection_change_count() const { return connection_change_count_; }
@@ -48,6 +50,7 @@ class BotThread {
                         .is_timing_player_links = true}};
   BotScheduler scheduler_;
   std::vector<std::unique_ptr<EventStamper>> stampers_;
+  bool has_packet_loss_ = false;
   Instant read_time_;  // The start of the latest complete read_sockets.
   std::size_t message_count_ = 0;
   std::atomic<std::size_t> connection_change_count_ = 0;

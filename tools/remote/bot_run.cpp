@@ -6,6 +6,7 @@
 
 #include <fmt/core.h>
 
+#include <charconv>
 #include <thread>
 
 #include "tools/harness/cluster_monitor.h"
@@ -13,6 +14,8 @@
 #include "tools/harness/progress.h"
 #include "tools/harness/target_resolver.h"
 #include "tools/remote/clock_alignment.h"
+#include "tools/remote/position_exchange.h"
+#include "tools/remote/shared_file.h"
 
 namespace nimbara::bench {
 namespace {
@@ -44,13 +47,32 @@ std::optional<LeaderSample> sample_leader(ClusterMonitor& monitor, ShardId shard
   return sample;
 }
 
-Instant choose_start_time(std::optional<double> start_unix_time_s) {
+// Returns the contents of the file that ends the wait.
+std::string wait_at_barrier(const ShareOptions& share, std::string_view barrier) {
+  publish_file(fmt::format("{}.{}.reached", share.barrier_prefix, barrier), "");
+  return wait_for_file(fmt::format("{}.{}.passed", share.barrier_prefix, barrier));
+}
+
+double parse_start_time(std::string_view text) {
+  double time_s = 0;
+  if (std::from_chars(text.data(), text.data() + text.size(), time_s).ec != std::errc{} ||
+      !(time_s >= 0 && time_s < 9e9)) {
+    throw std::runtime_error(
+        fmt::format("the file of the barrier \"load\" has \"{}\", expected a Unix time", text));
+  }
+  return time_s;
+}
+
+Instant choose_start_time(const ShareOptions& share) {
+  const std::optional<double> start_unix_time_s =
+      share.barrier_prefix.empty() ? share.start_unix_time_s
+                                   : parse_start_time(wait_at_barrier(share, "load"));
   const ClockSample now = sample_clocks();
   const Instant earliest_time = now.time + load_start_delay;
   const Instant start_time =
       start_unix_time_s ? convert_wall_time(now, *start_unix_time_s) : earliest_time;
   if (start_time < earliest_time) {
-    throw std::runtime_error(fmt::format("the setup ended {:.1f} s too late for --start-time",
+    throw std::runtime_error(fmt::format("the setup ended {:.1f} s too late for the start time",
                                          to_seconds(earliest_time - start_time)));
   }
   print_progress("setup", fmt::format("the load starts at Unix time {:.3f}",
@@ -61,7 +83,7 @@ Instant choose_start_time(std::optional<double> start_unix_time_s) {
 
 void monitor_load(ClusterMonitor& monitor, const BotFleet& fleet,
                   const nimbara::Deployment& deployment, bool is_first_share,
-                  HarnessRecord& record) {
+                  bool follows_partitions, HarnessRecord& record) {
   record.clock_samples.push_back(sample_clocks());
   Instant progress_time = record.load_start_time;
   Instant sample_time;
@@ -83,7 +105,7 @@ void monitor_load(ClusterMonitor& monitor, const BotFleet& fleet,
     if (time >= progress_time) {
       progress_time += progress_interval;
       record.clock_samples.push_back(sample_clocks());
-      monitor.print_load_progress(fleet.get_status());
+      if (is_first_share || follows_partitions) monitor.print_load_progress(fleet.get_status());
     }
     std::this_thread::sleep_until(std::min(time + sample_interval, record.drain_end_time));
   }
@@ -123,25 +145,36 @@ std::vector<std::size_t> select_players(const Workload& workload, std::size_t sh
   return indexes;
 }
 
-History run_bots(Workload& workload, const ClusterDirectory& directory,
-                 std::vector<std::size_t> player_indexes, bool is_first_share,
-                 std::optional<double> start_unix_time_s) {
+History run_bots(Workload& workload, const ClusterDirectory& directory, const ShareOptions& share) {
+  const Scenario& scenario = workload.get_scenario();
+  const bool is_first_share = share.index == 0;
+  workload.set_local_players(select_players(workload, share.index, share.count));
+  const std::vector<std::size_t>& player_indexes = workload.get_local_players();
   const auto deployment = directory.load_deployment();
   ClusterMonitor monitor(workload, deployment.list_shard_addresses(),
                          directory.load_credentials(Role::administrator));
-  monitor.wait_for_nodes();
-  workload.set_local_players(player_indexes);
+  if (is_first_share || share.barrier_prefix.empty()) monitor.wait_for_nodes();
+  if (!share.barrier_prefix.empty()) wait_at_barrier(share, "login");
   const std::vector<int> cpus = get_available_cpus();
-  const FleetOptions options = make_fleet_options(directory, std::move(player_indexes), cpus);
-  const ScopedAffinity affinity(
-      divide_generator_cpus(cpus, options.player_indexes.size()).harness_cpus);
+  FleetOptions options = make_fleet_options(directory, player_indexes, cpus);
+  options.has_packet_loss = share.has_packet_loss;
+  const ScopedAffinity affinity(divide_generator_cpus(cpus, player_indexes.size()).harness_cpus);
+  std::optional<PositionExchange> exchange;
+  if (scenario.run.has_light_bots && share.addresses.size() > 1 && !player_indexes.empty()) {
+    exchange.emplace(workload, share.addresses, share.index);
+  }
+  // Copying the world takes seconds, so it must not follow the choice of the start time.
+  History history{.harness = {.initial_world = workload.get_world().world}};
   BotFleet fleet(workload, options);
   monitor.wait_for_bots([&] { return fleet.get_status(); });
-  workload.start_load(choose_start_time(start_unix_time_s));
-  History history{.harness = workload.make_harness_record()};
-  monitor_load(monitor, fleet, deployment, is_first_share, history.harness);
+  workload.start_load(choose_start_time(share));
+  workload.describe_load(history.harness);
+  monitor_load(monitor, fleet, deployment, is_first_share,
+               std::ranges::count(scenario.movement_phases, MovementPattern::oscillate_at_boundary,
+                                  &MovementPhase::pattern) > 0,
+               history.harness);
   history.clients = fleet.stop_and_take_histories();
-  history.harness.final_reads = monitor.fetch_final_reads();
+  if (is_first_share) history.harness.final_reads = monitor.fetch_final_reads();
   return history;
 }
 

@@ -3,8 +3,14 @@
 #include <fmt/core.h>
 
 #include <future>
+#include <numeric>
+#include <random>
+#include <sstream>
 
 #include "net/files.h"
+#include "operations/launcher/world_division.h"
+#include "storage/posix_file_system.h"
+#include "tools/harness/cluster_monitor.h"
 #include "tools/harness/gateway_certificate.h"
 #include "tools/harness/interruption.h"
 #include "tools/harness/process_timings.h"
@@ -20,6 +26,9 @@ namespace nimbara::bench {
 namespace {
 
 constexpr Duration status_timeout = 5s;
+// It has the seed of the replicas' random ids, and the Unix time of the first record in
+// microseconds.
+constexpr auto bootstrap_file_name = "bootstrap.txt";
 
 Scenario load_rehearsal_scenario(const ScenarioSource& source) {
   Scenario scenario = load_scenario(source.file);
@@ -111,26 +120,77 @@ void prepare_rehearsal(const PrepareOptions& options) {
   check_replica_count("--replicas", options.replica_addresses.size(), counts);
   check_count("--gateways", options.gateway_addresses.size(), "gateway_count",
               counts.gateway_count);
-  initialize_cluster(
-      options.cluster_directory,
-      {.replica_addresses = options.replica_addresses,
-       .gateway_addresses = options.gateway_addresses,
-       .simulation_node_count = static_cast<std::size_t>(counts.simulation_node_count),
-       .shard_count = static_cast<std::size_t>(counts.shard_count)},
-      generate_world(scenario).world);
-  write_gateway_certificate(ClusterDirectory(options.cluster_directory));
+  const nimbara::Deployment deployment{
+      .replica_addresses = options.replica_addresses,
+      .gateway_addresses = options.gateway_addresses,
+      .simulation_node_count = static_cast<std::size_t>(counts.simulation_node_count),
+      .shard_count = static_cast<std::size_t>(counts.shard_count)};
+  const ClusterDirectory directory(options.cluster_directory);
+  create_cluster_directory(directory.get_root(), deployment, [](const ClusterDirectory&) {});
+  write_gateway_certificate(directory);
+  net::write_new_file(directory.get_root() / bootstrap_file_name,
+                      fmt::format("{} {}\n", std::random_device()(), sample_clocks().wall_time_us),
+                      0644);
+  if (options.omits_data) return;
+  FormatOptions format{options.scenario, options.cluster_directory,
+                       std::vector<std::size_t>(options.replica_addresses.size())};
+  std::iota(format.replica_indexes.begin(), format.replica_indexes.end(), 0);
+  format_rehearsal(format);
+}
+
+void format_rehearsal(const FormatOptions& options) {
+  const ClusterDirectory directory(options.cluster_directory);
+  const auto deployment = directory.load_deployment();
+  std::set<ShardId> shards;
+  for (const std::size_t index : options.replica_indexes) {
+    if (index >= deployment.replica_addresses.size()) {
+      throw std::runtime_error(fmt::format("--replica-indexes has {}, expected less than {}", index,
+                                           deployment.replica_addresses.size()));
+    }
+    shards.insert(deployment.get_replica_shard(index));
+  }
+  const std::filesystem::path bootstrap_file = directory.get_root() / bootstrap_file_name;
+  std::uint64_t seed = 0;
+  std::int64_t wall_time_us = 0;
+  if (!(std::istringstream(net::read_file(bootstrap_file)) >> seed >> wall_time_us)) {
+    throw std::runtime_error(bootstrap_file.string() + " is malformed; expected two integers");
+  }
+  const std::vector<proto::CreateWorld> worlds =
+      divide_world(generate_world(load_rehearsal_scenario(options.scenario)).world,
+                   deployment.list_shard_addresses());
+  storage::PosixFileSystem file_system;
+  // bootstrap_shard formats all replicas of a shard, so those of other machines are deleted again.
+  const ClusterDirectory scratch(directory.get_root() / "unused-replicas");
+  for (const ShardId shard : shards) {
+    std::vector<InitialReplica> replicas;
+    for (std::size_t index = 0; index < deployment.replica_addresses.size(); ++index) {
+      if (deployment.get_replica_shard(index) != shard) continue;
+      const bool is_local = std::ranges::count(options.replica_indexes, index) > 0;
+      replicas.push_back({&file_system, (is_local ? directory : scratch).get_data_directory(index),
+                          deployment.replica_addresses[index]});
+    }
+    bootstrap_shard(replicas, worlds.at(to_number(shard)),
+                    WallTime{std::chrono::microseconds(wall_time_us)},
+                    std::mt19937_64(seed + to_number(shard)));
+    std::filesystem::remove_all(scratch.get_root());
+  }
 }
 
 void record_rehearsal(const BotRunOptions& options) {
+  const ShareOptions& share = options.share;
+  if (share.count > 1 && !share.start_unix_time_s && share.barrier_prefix.empty()) {
+    throw std::runtime_error("--share-count requires --start-time or --barrier-prefix");
+  }
+  if (!share.addresses.empty() && share.addresses.size() != share.count) {
+    throw std::runtime_error(
+        fmt::format("--share-addresses has {} entries, but --share-count is {}",
+                    share.addresses.size(), share.count));
+  }
   const InterruptionHandler interruption_handler;
   Workload workload(load_rehearsal_scenario(options.scenario));
-  std::vector<std::size_t> player_indexes =
-      select_players(workload, options.share_index, options.share_count);
   check_output_file(options.history_file);
-  save_history(
-      run_bots(workload, ClusterDirectory(options.cluster_directory), std::move(player_indexes),
-               options.share_index == 0, options.start_unix_time_s),
-      options.history_file);
+  save_history(run_bots(workload, ClusterDirectory(options.cluster_directory), share),
+               options.history_file);
 }
 
 std::vector<std::string> find_fault_targets(const TargetOptions& options) {
@@ -177,6 +237,11 @@ int check_rehearsal(const CheckOptions& options) {
   History history = load_share(options.history_files.at(0), workload);
   const Duration share_clock_error = merge_shares(history, options.history_files, workload);
   check_each_player_recorded(history, workload);
+  if (options.history_files.size() > 1) {
+    history.harness.client_clock_error =
+        share_clock_error +
+        std::max(share_clock_error, LeaderClockOffsets(history.harness).get_max_error());
+  }
   history.harness.faults = load_faults(options.fault_file, scenario, history.harness);
   std::vector<DumpStream> dumps;
   dumps.reserve(options.dump_files.size());

@@ -8,6 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "tools/remote/bot_run.h"
+
 namespace nimbara::bench {
 
 // Every step of one rehearsal needs the same scenario and seed.
@@ -21,18 +23,26 @@ struct PrepareOptions {
   std::filesystem::path cluster_directory;
   std::vector<std::string> replica_addresses;
   std::vector<std::string> gateway_addresses;
+  bool omits_data = false;  // format_rehearsal then writes it on each replica's machine.
 };
 
 // Creates a cluster directory with the scenario's city.
 void prepare_rehearsal(const PrepareOptions& options);
 
+struct FormatOptions {
+  ScenarioSource scenario;
+  std::filesystem::path cluster_directory;  // A copy of one that was prepared with omits_data.
+  std::vector<std::size_t> replica_indexes;
+};
+
+// Writes the data directories of those replicas. Every machine writes the same log for a shard.
+void format_rehearsal(const FormatOptions& options);
+
 struct BotRunOptions {
   ScenarioSource scenario;
   std::filesystem::path cluster_directory;
   std::filesystem::path history_file;
-  std::size_t share_index = 0;
-  std::size_t share_count = 1;
-  std::optional<double> start_unix_time_s;
+  ShareOptions share;
 };
 
 // Runs the setup, the load and the drain, and saves the history. Handles SIGINT and SIGTERM.

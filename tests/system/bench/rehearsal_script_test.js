@@ -43,7 +43,6 @@ async function runMachine(host, secret = "secret") {
       `--bots=${first},${second}`,
       `--operations=${third}`,
       `--executable=${process.argv[2]}`,
-      "--setup-s=15",
       "--timeout-s=120",
     ],
     { stdio: "inherit", env: { ...process.env, NIMBARA_REHEARSAL_SECRET: secret } },

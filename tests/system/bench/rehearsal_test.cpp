@@ -16,6 +16,7 @@
 #include "tools/remote/bot_run.h"
 #include "tools/remote/clock_alignment.h"
 #include "tools/remote/fault_file.h"
+#include "tools/remote/position_exchange.h"
 #include "tools/remote/rehearsal_commands.h"
 #include "tools/scenario/parser.h"
 
@@ -130,6 +131,56 @@ TEST(RehearsalTest, SpreadsGroupsOverSharesWithoutSplittingOne) {
   }
 }
 
+TEST(PositionExchangeTest, PublishesPlayersAndVehiclesOfAnotherShare) {
+  Workload sender(load_scenario(smoke_file));
+  Workload receiver(load_scenario(smoke_file));
+  sender.set_local_players({1});
+  receiver.set_local_players({0});
+  const ObjectId vehicle = sender.get_objects(proto::KIND_PLAYER_VEHICLE).front();
+  sender.publish_position(1, {-500, -700});
+  sender.publish_status(1, PlayerStatus::coupled);
+  sender.publish_vehicle(1, vehicle);
+  const std::vector addresses{make_loopback_address(Role::replica),
+                              make_loopback_address(Role::replica)};
+  const PositionExchange receiver_exchange(receiver, addresses, 0);
+  const PositionExchange sender_exchange(sender, addresses, 1);
+  const auto count_riders = [&] {
+    const auto vehicles =
+        receiver.get_targets().list_targets(proto::KIND_PLAYER_VEHICLE, {-500, -700}, 1);
+    return vehicles.empty() ? -1 : vehicles.front().rider_count;
+  };
+  const auto wait_for_riders = [&](int expected_count) {
+    const Instant deadline = Instant::clock::now() + 30s;
+    while (count_riders() != expected_count && Instant::clock::now() < deadline)
+      std::this_thread::sleep_for(10ms);
+    EXPECT_EQ(count_riders(), expected_count);
+  };
+  wait_for_riders(1);
+  EXPECT_THAT(receiver.list_online_players({-500, -700}, 1),
+              ElementsAre(testing::Field(&Target::id, sender.get_world().players[1].character)));
+  sender.publish_vehicle(1, {});
+  wait_for_riders(0);
+}
+
+TEST(PositionExchangeTest, KeepsLocalPlayersAndValidValuesUnderMutatedDatagrams) {
+  Workload workload(load_scenario(smoke_file));
+  const std::string valid_datagram = encode_positions(workload, workload.get_local_players()).at(0);
+  workload.set_local_players({0});
+  workload.publish_position(0, {-500, -700});
+  RandomStream random(1, "datagrams");
+  for (int round = 0; round < 2'000; ++round) {
+    std::string datagram = valid_datagram.substr(0, 1 + random.draw_index(valid_datagram.size()));
+    for (int count = 0; count < 20; ++count)
+      datagram[random.draw_index(datagram.size())] = static_cast<char>(random.draw_index(256));
+    apply_positions(datagram, workload);
+    ASSERT_EQ(workload.get_position(0).x, -500);
+    for (std::size_t index = 0; index < workload.get_world().players.size(); ++index) {
+      ASSERT_TRUE(std::isfinite(workload.get_position(index).x));
+      ASSERT_LE(workload.get_status(index), PlayerStatus::coupled);
+    }
+  }
+}
+
 double get_unix_time_s() {
   return to_seconds(std::chrono::microseconds(sample_clocks().wall_time_us));
 }
@@ -183,11 +234,11 @@ TEST(RehearsalTest, ChecksSmokeScenarioWithTwoSharesAndExternalFaults) {
   const double start_unix_time_s = get_unix_time_s() + 12;
   auto second_share = std::async(std::launch::async, [&] {
     Workload workload(load_scenario(smoke_file));
-    return run_bots(workload, directory, select_players(workload, 1, 2), /*is_first_share=*/false,
-                    start_unix_time_s);
+    return run_bots(workload, directory, {1, 2, start_unix_time_s});
   });
   auto faults = std::async(std::launch::async, inject_faults, std::ref(cluster), start_unix_time_s);
-  record_rehearsal({{smoke_file}, directory.get_root(), root / "share-0", 0, 2, start_unix_time_s});
+  record_rehearsal(
+      {{smoke_file}, directory.get_root(), root / "share-0", {0, 2, start_unix_time_s}});
   History second_history = second_share.get();
   for (ClockSample& sample : second_history.harness.clock_samples) sample.wall_time_us += 3'000'000;
   save_history(second_history, root / "share-1");
