@@ -7,7 +7,7 @@ import { readIncludeGraph } from "./include_graph.js";
 
 // What no #include line shows.
 const SELECTORS_BY_PATTERN = [
-  [/\.md$/, "docs"],
+  [/^src\/cli\//, "docs"],
   [/^examples\//, "world_test"],
   [/^sdk\/lua\//, "script"],
   [/^sdk\/typescript\//, "typescript"],
