@@ -6,5 +6,5 @@
 - **Fix.** A query names the size that the node has reserved. A leader omits a larger page, and the node repeats the
   query with the full reservation.
 - **Rejected.** Always reserving 256 KiB, which allows only 8 background queries in flight.
-- **Tests.** `fixed/handlers/small_page_disables_reply_limit`.
+- **Tests.** `HandlerWaitTest.LargePagesAfterAnEmptyOneDelayNoBystander`: 369 ms, and 5,814 ms without the fix.
 - **Cost.** One more round trip for a page that is a quarter larger than recent ones and above 16 KiB.
