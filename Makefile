@@ -57,7 +57,7 @@ stages: install
 
 # No test has a lower default seed count, so this runs a subset of `make test`.
 check:
-	@NIMBARA_SEED_COUNT=6 $(MAKE) --no-print-directory test IDLE= \
+	@NIMBARA_SEED_COUNT=6 $(MAKE) --no-print-directory test LOW_PRIORITY=nice \
 	  TESTS="simulator $(patsubst tests/unit/%/CMakeLists.txt,%,$(wildcard tests/unit/*/CMakeLists.txt))"
 
 affected: install
@@ -66,7 +66,7 @@ affected: install
 	tests=$$(node scripts/list_affected_tests.js $$files); \
 	tidy_files=$$(for file in $$files; do ls $${file%.h}.cpp $$file 2> /dev/null | grep '\.cpp$$' || true; done | sort -u); \
 	echo "Affected tests: $${tests:-none}"; \
-	NIMBARA_SEED_COUNT=4 $(MAKE) --no-print-directory lint $${tests:+test} IDLE= TESTS="$$tests" TIDY_FILES="$$(echo $$tidy_files)"
+	NIMBARA_SEED_COUNT=4 $(MAKE) --no-print-directory lint $${tests:+test} LOW_PRIORITY=nice TESTS="$$tests" TIDY_FILES="$$(echo $$tidy_files)"
 
 failure-rates:
 	@node scripts/print_failure_rates.js

@@ -48,7 +48,7 @@ const tests = selections
 if (tests.length > 0) {
   fs.mkdirSync(reportDirectory, { recursive: true });
   const history = readHistory();
-  const definitions = tests.map((test) => formatTest(test, history.get(getQualifiedName(test))?.durationS));
+  const definitions = tests.map((test) => formatTest(test, history.get(getQualifiedName(test))?.maxDurationS));
   fs.writeFileSync(`${outputDirectory}/CTestTestfile.cmake`, definitions.join(""));
   process.exitCode = runCtest() === 0 ? 0 : 1;
 

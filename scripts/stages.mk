@@ -8,7 +8,7 @@
 
 has_goal = $(filter $1,$(MAKECMDGOALS))
 stage = @scripts/run_stage.sh $(STAGE_DIRECTORY) $@
-IDLE ?= $(if $(call has_goal,test),chrt --idle 0)
+LOW_PRIORITY ?= $(if $(call has_goal,test),chrt --idle 0)
 # Usage: $(call build,PRESET,TARGETS)
 build = sh -c 'cmake --preset $1 --log-level=WARNING > /dev/null && \
   cmake --build build/$1 --parallel $(JOBS) --target $2 -- -k 0'
@@ -51,14 +51,14 @@ test-system: test-timing
 	$(stage) node scripts/run_tests.js $(STAGE_DIRECTORY)/$@ system $(JOBS) $(selections)
 
 test-deterministic: test-timing
-	$(stage) $(IDLE) node scripts/run_tests.js $(STAGE_DIRECTORY)/$@ deterministic $(JOBS) $(selections)
+	$(stage) $(LOW_PRIORITY) node scripts/run_tests.js $(STAGE_DIRECTORY)/$@ deterministic $(JOBS) $(selections)
 
 lint-tidy: lint-headers $(timing_tests)
-	$(stage) $(IDLE) scripts/lint.sh tidy $(JOBS) $(TIDY_FILES)
+	$(stage) $(LOW_PRIORITY) scripts/lint.sh tidy $(JOBS) $(TIDY_FILES)
 
 build-fuzz: $(timing_tests)
-	$(stage) $(IDLE) $(call build,fuzz,nimbara_fuzzer)
+	$(stage) $(LOW_PRIORITY) $(call build,fuzz,nimbara_fuzzer)
 
 run-fuzz: build-fuzz
-	$(stage) $(IDLE) sh -c 'ls $(STAGE_DIRECTORY)/build-fuzz.passed > /dev/null && \
+	$(stage) $(LOW_PRIORITY) sh -c 'ls $(STAGE_DIRECTORY)/build-fuzz.passed > /dev/null && \
 	  scripts/fuzz.sh build/fuzz $(JOBS) $(FUZZ_SECONDS) $(FUZZ_TARGETS)'

@@ -4,7 +4,7 @@ import path from "node:path";
 import { createCacheDirectory } from "./cache_directory.js";
 
 /** @typedef {{name: string, status: "passed" | "failed" | "skipped", durationS: number}} TestResult */
-/** @typedef {{runCount: number, failureCount: number, durationS?: number}} TestRecord The duration is the latest pass's. */
+/** @typedef {{runCount: number, failureCount: number, maxDurationS: number}} TestRecord The duration is of passing runs. */
 
 const MAX_FILE_COUNT = 300;
 const directory = createCacheDirectory("test_history");
@@ -33,11 +33,11 @@ export function readHistory() {
   for (const file of listFiles().slice(-MAX_FILE_COUNT)) {
     for (const { name, status, durationS } of JSON.parse(fs.readFileSync(file, "utf8"))) {
       if (status === "skipped") continue;
-      const record = records.get(name) ?? { runCount: 0, failureCount: 0 };
+      const record = records.get(name) ?? { runCount: 0, failureCount: 0, maxDurationS: 0 };
       records.set(name, record);
       ++record.runCount;
       if (status === "failed") ++record.failureCount;
-      else record.durationS = durationS;
+      else record.maxDurationS = Math.max(record.maxDurationS, durationS);
     }
   }
   return records;

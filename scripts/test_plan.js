@@ -52,18 +52,22 @@ export function getClass({ properties: { LABELS } }) {
   return LABELS.some((label) => DETERMINISTIC_LABELS.has(label)) ? "deterministic" : "system";
 }
 
-/** @type {(test: Test) => string} */
-export const getQualifiedName = (test) => `${test.preset}/${test.name}`;
+/**
+ * It omits GoogleTest's description of a parameter, which may contain an address.
+ * @type {(test: Test) => string}
+ */
+export const getQualifiedName = ({ preset, name, properties }) =>
+  `${preset}/${properties.LABELS.find((label) => label !== "timing")}/${name.replace(/ +# GetParam.*/, "")}`;
 
 /**
  * A test gets three cores for each of its PROCESSORS if it has a time limit, and otherwise two. The reproductions wait
- * for half of their time, so they get one.
+ * for half of their time, and a deterministic test needs no spare core, so these get one.
  * @type {(test: Test) => number}
  */
 function countCores(test) {
   const { LABELS, PROCESSORS = 1 } = test.properties;
   if (getClass(test) === "timing") return 3 * PROCESSORS;
-  return LABELS.includes("reproductions") ? PROCESSORS : 2 * PROCESSORS;
+  return LABELS.includes("reproductions") || getClass(test) === "deterministic" ? PROCESSORS : 2 * PROCESSORS;
 }
 
 /**
@@ -72,7 +76,8 @@ function countCores(test) {
  * @type {(test: Test, recordedDurationS: number | undefined) => number}
  */
 function computeCost(test, recordedDurationS) {
-  const durationS = recordedDurationS ?? (test.properties.COST || 1) * (test.preset === "release" ? 1 : 5);
+  const declaredDurationS = (test.properties.COST || 1) * (test.preset === "release" ? 1 : 5);
+  const durationS = Math.max(declaredDurationS, recordedDurationS ?? 0);
   const rank = durationS >= LONG_TEST_DURATION_S ? 100 : countCores(test);
   return rank * LONG_TEST_DURATION_S + durationS;
 }
