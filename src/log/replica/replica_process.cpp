@@ -170,11 +170,11 @@ class ReplicaProcess::Implementation final : public RecordLog {
     return options;
   }
 
-  // Each Effects has a bounded amount of entries, so a long replay alternates with other events.
+  // Raft and apply precede the service's requests. Each Effects has a bounded amount of entries, so
+  // a long replay alternates with them and with other events.
   [[nodiscard]] Instant poll() {
     const Instant selector_deadline = selector_.poll(get_applied_index());
     const Instant peers_deadline = peers_.poll();
-    answer_gateways();
     Instant raft_deadline = execute_effects();
     Instant service_deadline = service_.poll();
     const std::optional<std::string> successor = service_.take_successor();
@@ -194,12 +194,6 @@ class ReplicaProcess::Implementation final : public RecordLog {
     prepare_exit();
     return std::min({selector_deadline, peers_deadline, raft_deadline, service_deadline,
                      stream_server_.poll(), shutdown_deadline_.value_or(Instant::max())});
-  }
-
-  // Their requests arrive through the relay, and must not wait for work that has arrived later.
-  void answer_gateways() {
-    service_.receive_stage_messages();
-    service_.flush_messages();
   }
 
   // Returns whether it has started a leadership transfer.
@@ -354,7 +348,6 @@ void ReplicaProcess::handle_connect(ConnectionId connection, const PeerIdentity&
 }
 
 void ReplicaProcess::handle_message(ConnectionId connection, std::string_view message) {
-  implementation_->answer_gateways();
   if (const auto peer = implementation_->peers_.release_shard_link(connection, message)) {
     implementation_->service_.handle_connect(connection, *peer);
   }

@@ -1,11 +1,15 @@
 #include "log/replica/request_table.h"
 
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/wire_format_lite.h>
+
 #include <variant>
 
 #include "core/check.h"
 #include "core/limits.h"
 #include "log/replica/leader_service.h"
 #include "protocol/codec/rules_version.h"
+#include "protocol/codec/varint.h"
 #include "protocol/codec/version_refusal.h"
 
 namespace nimbara::shard {
@@ -85,7 +89,54 @@ const RequestType* find_request_type(const proto::ToReplica& message) {
   return entry == std::end(request_types) ? nullptr : entry;
 }
 
+// The other messages between leaders replicate state or answer a query, so their rate follows the
+// sender's commits, and their order matters.
+bool is_shard_query(std::string_view bytes) {
+  using proto::ShardMessage;
+  constexpr int query_fields[]{
+      ShardMessage::kTargetQueryFieldNumber,    ShardMessage::kKeyRequestFieldNumber,
+      ShardMessage::kLocationQueryFieldNumber,  ShardMessage::kExistenceQueryFieldNumber,
+      ShardMessage::kChunkRequestFieldNumber,   ShardMessage::kIndexRequestFieldNumber,
+      ShardMessage::kCharacterQueryFieldNumber, ShardMessage::kSlotQueryFieldNumber};
+  google::protobuf::io::CodedInputStream stream(reinterpret_cast<const std::uint8_t*>(bytes.data()),
+                                                static_cast<int>(bytes.size()));
+  using google::protobuf::internal::WireFormatLite;
+  for (std::uint32_t tag = stream.ReadTag(); tag != 0; tag = stream.ReadTag()) {
+    if (std::ranges::count(query_fields, WireFormatLite::GetTagFieldNumber(tag)) > 0) return true;
+    if (!WireFormatLite::SkipField(&stream, tag)) break;
+  }
+  return false;
+}
+
 }  // namespace
+
+MessageClass classify_message(const Peer& peer, std::string_view bytes) {
+  if (!peer.has_sent_hello) return MessageClass::immediate;
+  VarintReader reader(bytes);
+  switch (reader.read_varint() >> 3U) {
+    case kSessionRecord:
+    case kHeartbeat:
+    case kBusyNotice:
+    case kGrantReceipt:
+    case kMessageRequest:
+    case kPresenceReply:
+    case kProbeRequest:
+      return MessageClass::immediate;
+    // A node's returned inputs and its acknowledgement keep their order with its records.
+    case kInputs:
+    case kDrainNode:
+      return peer.identity.role == Role::simulation ? MessageClass::immediate
+                                                    : MessageClass::queued;
+    // The earlier requests belong to the former session.
+    case kAttach:
+      return MessageClass::barrier;
+    case kShardMessage:
+      return is_shard_query(reader.read_bytes(reader.read_varint())) ? MessageClass::queued
+                                                                     : MessageClass::immediate;
+    default:
+      return MessageClass::queued;
+  }
+}
 
 std::optional<std::string> parse_request(const Peer& peer, std::string_view bytes,
                                          proto::ToReplica& message) {

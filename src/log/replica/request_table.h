@@ -28,6 +28,15 @@ class ReplicaHandlers {
   virtual void handle_shard_message(const Request& request) = 0;
 };
 
+enum class MessageClass : std::uint8_t {
+  queued,     // It waits in the RequestQueue.
+  immediate,  // Commits or failure detection depend on it, so it overtakes the queued ones.
+  barrier,    // It is served at once, after the queued ones of its connection.
+};
+
+// Reads only the tags of `bytes`, which may be malformed.
+[[nodiscard]] MessageClass classify_message(const Peer& peer, std::string_view bytes);
+
 // Parses `bytes` into `message`. Returns why the connection of `peer` must end, if it must.
 [[nodiscard]] std::optional<std::string> parse_request(const Peer& peer, std::string_view bytes,
                                                        proto::ToReplica& message);

@@ -13,6 +13,7 @@
 #include "log/peers/message_arena.h"
 #include "log/recovery/fenced_leader.h"
 #include "log/replica/leader_service.h"
+#include "log/replica/request_queue.h"
 #include "log/replica/request_table.h"
 #include "log/replica/stage_supervisor.h"
 
@@ -40,6 +41,7 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
   }
 
   void handle_connect(ConnectionId connection, const PeerIdentity& peer) {
+    leader_poll_time_ = Instant::min();
     if (prober_.owns_connection(connection)) return prober_.handle_connect(connection, peer);
     if (is_shard_link(connection)) return find_links()->handle_connect(connection, peer);
     peers_.add_peer(connection, peer);
@@ -50,13 +52,32 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
   }
 
   void handle_message(ConnectionId connection, std::string_view bytes) {
-    shard::Peer* peer = peers_.find_peer(connection);
+    const shard::Peer* peer = peers_.find_peer(connection);
     if (peer == nullptr) {
+      leader_poll_time_ = Instant::min();
       if (prober_.owns_connection(connection)) return prober_.handle_message(connection, bytes);
       if (leader_) leader_->get_districts().handle_link_message(connection, bytes);
       if (fenced_leader_) fenced_leader_->handle_link_message(connection, bytes);
       return;
     }
+    const shard::MessageClass message_class = shard::classify_message(*peer, bytes);
+    if (message_class == shard::MessageClass::queued) return queue_request(connection, bytes);
+    if (message_class == shard::MessageClass::barrier) requests_.drain_connection(connection);
+    serve_request(connection, bytes);
+  }
+
+  void queue_request(ConnectionId connection, std::string_view bytes) {
+    const std::size_t byte_count = requests_.push_request(connection, std::string(bytes));
+    if (byte_count <= shard::max_mailbox_byte_count) return;
+    peers_.refuse(connection,
+                  fmt::format("{} bytes of this connection's requests wait; the limit is {}",
+                              byte_count, shard::max_mailbox_byte_count));
+  }
+
+  void serve_request(ConnectionId connection, std::string_view bytes) {
+    const shard::Peer* peer = peers_.find_peer(connection);
+    if (peer == nullptr) return;
+    leader_poll_time_ = Instant::min();
     MessageArena arena;
     auto& message = arena.make_message<proto::ToReplica>();
     if (const std::optional<std::string> error = parse_request(*peer, bytes, message)) {
@@ -75,12 +96,15 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
   }
 
   void handle_disconnect(ConnectionId connection) {
+    leader_poll_time_ = Instant::min();
+    requests_.drain_connection(connection);
     if (shard::ShardLinks* links = find_links()) links->handle_disconnect(connection);
     prober_.handle_disconnect(connection);
     peers_.remove_peer(connection);
   }
 
   void handle_applied(LogIndex index, const proto::Record& record, const ApplyResult& result) {
+    leader_poll_time_ = Instant::min();
     if (events_.take_slow_machine_check(poll_time_)) {
       events_.handle_slow_machines(describe_machines());
     }
@@ -115,6 +139,7 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
 
   void handle_leadership(const Leadership& leadership) {
     if (leadership == leadership_) return;
+    leader_poll_time_ = Instant::min();
     const Leadership previous = std::exchange(leadership_, leadership);
     if (previous.term != leadership.term || previous.is_leader != leadership.is_leader) {
       restart_leader_service();
@@ -124,9 +149,11 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
   }
 
   void receive_stage_messages() {
-    stages_.receive_messages([this](ConnectionId connection, std::string_view bytes) {
-      if (peers_.find_peer(connection) != nullptr) handle_message(connection, bytes);
-    });
+    stages_.receive_messages(
+        [this](ConnectionId connection, std::string_view bytes) {
+          if (peers_.find_peer(connection) != nullptr) handle_message(connection, bytes);
+        },
+        std::bind_front(&Implementation::handle_disconnect, this));
     if (state_ == State::stopping && stages_.get_state() == shard::StageState::idle) {
       state_ = State::following;
       broadcast_leader_status();
@@ -141,7 +168,10 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
 
   Instant poll() {
     receive_stage_messages();
+    requests_.serve_requests();
     for (const ConnectionId connection : peers_.take_ended_connections()) {
+      leader_poll_time_ = Instant::min();
+      requests_.drain_connection(connection);  // It drops those of a refused peer.
       churn_.handle_disconnect(connection, poll_time_);
       if (leader_) leader_->handle_disconnect(connection);
       feed_.handle_disconnect(connection);
@@ -152,20 +182,13 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
           shard::max_mailbox_byte_count);
       restart_leader_service();
     }
-    Instant leader_deadline = Instant::max();
-    if (leader_) {
-      const Instant now = environment_.get_time();
-      // Gateways wait for their snapshots in turn.
-      if (feed_.is_sending_large_snapshot()) peer_loss_monitor_.record_contact(Role::gateway);
-      peer_loss_monitor_.poll(leader_->get_districts().get_links(), now);
-      leader_deadline = leader_->poll(now);
-    }
+    const Instant leader_deadline = leader_ ? poll_leader() : Instant::max();
     const Instant deadline = std::min({prober_.poll(), leader_deadline,
                                        fenced_leader_ ? fenced_leader_->poll() : Instant::max()});
     poll_time_ = environment_.get_time();
     const Instant stage_deadline = stages_.poll(poll_time_);
     flush_messages();
-    return std::min(deadline, stage_deadline);
+    return requests_.is_empty() ? std::min(deadline, stage_deadline) : poll_time_;
   }
 
   [[nodiscard]] const shard::StageSupervisor& get_stages() const { return stages_; }
@@ -187,6 +210,16 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
     // The stages may still send messages of the former leadership, which no LeaderStatus may pass.
     stopping,
   };
+
+  // The events of Raft and of the disk, which cause most polls, give the components no work.
+  [[nodiscard]] Instant poll_leader() {
+    const Instant now = environment_.get_time();
+    // Gateways wait for their snapshots in turn.
+    if (feed_.is_sending_large_snapshot()) peer_loss_monitor_.record_contact(Role::gateway);
+    peer_loss_monitor_.poll(leader_->get_districts().get_links(), now);
+    if (now >= leader_poll_time_) leader_poll_time_ = leader_->poll(now);
+    return leader_poll_time_;
+  }
 
   void handle_hello(const Request& request) override {
     peers_.find_peer(request.connection)->has_sent_hello = true;
@@ -325,6 +358,7 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
       fenced_leader_.emplace(environment_, authority_, log_, peers_, clock_, leadership_.term);
     } else {
       state_ = State::leading;
+      leader_poll_time_ = Instant::min();
       stages_.start_serving();
       leader_.emplace(environment_, authority_, log_, peers_, clock_, recent_events_, trails_,
                       recent_grants_, stages_.get_relay(), options_, leadership_.term);
@@ -429,6 +463,9 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
   shard::FeedPublisher& feed_ = stages_.get_feed();
   shard::RecentGrants recent_grants_{authority_};
   Instant poll_time_ = environment_.get_time();  // The end of the last poll.
+  shard::RequestQueue requests_{environment_,
+                                std::bind_front(&Implementation::serve_request, this)};
+  Instant leader_poll_time_;  // Each event that may concern leader_ makes its poll due.
   std::optional<shard::LeaderService> leader_;
   std::optional<shard::FencedLeader> fenced_leader_;  // Never together with leader_.
 };
@@ -465,8 +502,6 @@ void ShardService::handle_state_replaced() { implementation_->handle_state_repla
 void ShardService::handle_leadership(const Leadership& leadership) {
   implementation_->handle_leadership(leadership);
 }
-
-void ShardService::receive_stage_messages() { implementation_->receive_stage_messages(); }
 
 void ShardService::flush_messages() { implementation_->flush_messages(); }
 

@@ -40,6 +40,7 @@ class ShardService {
   // For every connection that is not to a Raft peer. The service may close such a connection;
   // events of a connection that it does not know are ignored.
   void handle_connect(ConnectionId connection, const PeerIdentity& peer);
+  // Most requests wait for `poll`; see classify_message.
   void handle_message(ConnectionId connection, std::string_view bytes);
   void handle_disconnect(ConnectionId connection);
 
@@ -50,8 +51,6 @@ class ShardService {
   // Call it on each change; a call with an unchanged value does nothing.
   void handle_leadership(const Leadership& leadership);
 
-  // Handles the gateways' requests, which arrive through the input relay. `poll` does so too.
-  void receive_stage_messages();
   // Like Environment::flush_messages, for the messages to the stages and their connections.
   void flush_messages();
   // Returns the name of a stage that hangs, if any does. The host should then give up its
@@ -62,7 +61,8 @@ class ShardService {
   // As DistanceMeter::measure_distance.
   [[nodiscard]] shard::PeerDistance measure_peer_distance(Instant now);
 
-  // Call it in each Process::poll. It may propose and send, so poll the log afterwards.
+  // Call it in each Process::poll, after the committed entries. It serves requests for a bounded
+  // time. It may propose and send, so poll the log afterwards.
   [[nodiscard]] Instant poll();
   // Call it after each poll. Returns the address of a follower to which the host should transfer
   // the leadership, because it reaches gateways, nodes or other shards that this leader does not.

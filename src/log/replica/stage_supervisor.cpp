@@ -32,10 +32,11 @@ void StageSupervisor::transfer_gateway(ConnectionId connection) {
                       transfer_byte_count);
 }
 
-void StageSupervisor::receive_messages(const RequestHandler& handle_request) {
+void StageSupervisor::receive_messages(const RequestHandler& handle_request,
+                                       const ClosureHandler& handle_closure) {
   relay_.receive_messages([&]<typename Message>(const Message& message) {
     if constexpr (std::is_same_v<Message, GatewayClosure>) {
-      peers_.remove_peer(message.connection);
+      handle_closure(message.connection);
       relay_.send_without_wakeup(message);  // It follows any GatewayAdmission in flight.
     } else {
       handle_request(message.connection, message.bytes);

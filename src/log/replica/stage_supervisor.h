@@ -9,6 +9,7 @@ namespace nimbara::shard {
 class StageSupervisor {
  public:
   using RequestHandler = std::function<void(ConnectionId, std::string_view)>;
+  using ClosureHandler = std::function<void(ConnectionId)>;
 
   StageSupervisor(Environment& environment, const Authority& authority, RecentEvents& events,
                   PeerTable& peers, std::size_t max_peer_queue_byte_count,
@@ -17,7 +18,7 @@ class StageSupervisor {
   // Call it in the handle_connect of a gateway that the PeerTable has.
   void transfer_gateway(ConnectionId connection);
   // `handle_request` gets the gateways' messages that the relay has not consumed.
-  void receive_messages(const RequestHandler& handle_request);
+  void receive_messages(const RequestHandler& handle_request, const ClosureHandler& handle_closure);
   [[nodiscard]] Instant poll(Instant now);
   // Wakes the stages that have new messages.
   void flush_messages();
