@@ -8,17 +8,11 @@
 
 namespace nimbara::gateway {
 
-inline void send_account_request(ShardLinks& links, ConnectionId requester,
-                                 proto::AccountRequest request) {
-  request.set_request(to_number(requester));
-  proto::ToReplica message;
-  *message.mutable_account_request() = std::move(request);
-  links.open_feed(directory_shard).link.send(message);
-}
-
-inline void send_account_request(GatewayContext& context, const PlayerChannel& channel,
-                                 proto::AccountRequest request) {
-  send_account_request(context.feeds.links, channel.get_connection(), std::move(request));
+// As AccountRequestSender::put_request, for as long as the client is live.
+inline void put_account_request(GatewayContext& context, const PlayerChannel& channel,
+                                proto::AccountRequest request, Instant now) {
+  context.accounts.put_request(to_number(channel.get_connection()), std::move(request),
+                               channel.get_receive_time() + GatewayTiming::liveness_timeout, now);
 }
 
 [[nodiscard]] inline ConnectionId get_requester(const proto::AccountReply& reply) {

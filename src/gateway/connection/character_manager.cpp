@@ -29,9 +29,8 @@ bool is_valid_name(const std::string& name) {
 
 void CharacterManager::handle_reply(const proto::AccountReply& reply, Instant now) {
   if (!reply.refusal().empty()) return refuse_request(reply.refusal());
-  known_index_ = reply.index();
+  if (!read_deadline_ || reply.must_repeat()) known_index_ = reply.index();
   row_ = read_user_row(reply);
-  if (reply.must_repeat()) request_time_ = Instant::min();
   std::vector<ObjectId> ids = list_characters(reply);
   if (read_deadline_ && ids == ids_) return;
   ids_ = std::move(ids);
@@ -40,15 +39,14 @@ void CharacterManager::handle_reply(const proto::AccountReply& reply, Instant no
   for (const ObjectId id : ids_) topics.push_back({.holder = id});
   topics_.replace_topics(std::move(topics));
   read_deadline_ = now + read_timeout;
-  request_time_ = Instant::min();
 }
 
 void CharacterManager::advance_request(Instant now) {
   if (!read_deadline_) {
-    if (!context_.definition.is_installed() || !try_send_request(now)) return;
+    if (!context_.definition.is_installed()) return;
     proto::AccountRequest request;
     request.mutable_listing();
-    return send_request(std::move(request));
+    return put_request(std::move(request), now);
   }
   std::vector<Character> characters = read_characters();
   await_updates(characters, now);
@@ -86,20 +84,25 @@ std::vector<CharacterManager::Character> CharacterManager::read_characters() con
 }
 
 void CharacterManager::await_updates(std::span<Character> characters, Instant now) {
-  const bool is_refresh_due = now >= refresh_time_;
+  const MirroredWorld& world = context_.feeds.world;
   for (Character& character : characters) {
     if (character.object == nullptr || !game::is_logged_out(*character.object) ||
         game::get_controller_state(*character.object->data).user().refreshed_type_revision() >=
             context_.definition.get_character_revision()) {
+      refreshes_.remove_request(character.id);
       continue;
     }
     character.object = nullptr;
-    if (!is_refresh_due) continue;
-    refresh_time_ = now + context_.feeds.links.get_timing().input_resend_interval;
-    ShardFeed& feed = context_.feeds.links.open_feed(
-        context_.feeds.world.get_mirror().get_holder_shard(character.id));
+    refreshes_.add_request(character.id, world.get_mirror().get_holder_shard(character.id));
+  }
+  for (const auto& due : refreshes_.take_due_requests(now)) {
+    if (std::ranges::count(characters, due.key, &Character::id) == 0) {
+      refreshes_.remove_request(due.key);
+      continue;
+    }
+    ShardFeed& feed = context_.feeds.links.open_feed(due.destination);
     proto::Input& input = *feed.input_message.mutable_inputs()->add_inputs();
-    input.set_character(to_number(character.id));
+    input.set_character(to_number(due.key));
     input.mutable_refresh();
   }
 }
@@ -147,7 +150,6 @@ void CharacterManager::send_change(std::span<const Character> characters, Instan
     const std::string obstacle = game::find_deletion_obstacle(*deleted->object);
     if (!obstacle.empty()) return refuse_request(obstacle);
   }
-  if (!try_send_request(now)) return;
   proto::AccountRequest request;
   if (request_.has_create()) {
     proto::PublicState public_state;
@@ -159,21 +161,14 @@ void CharacterManager::send_change(std::span<const Character> characters, Instan
     request.mutable_deletion()->set_nonce(deletion_nonce_);
     request.mutable_deletion()->set_claims(claims_.json);
   }
-  send_request(std::move(request));
+  put_request(std::move(request), now);
 }
 
-void CharacterManager::send_request(proto::AccountRequest request) {
+void CharacterManager::put_request(proto::AccountRequest request, Instant now) {
   request.set_account(claims_.account);
   request.set_is_privileged(claims_.is_privileged);
   request.set_known_index(known_index_);
-  send_account_request(context_, channel_, std::move(request));
-}
-
-bool CharacterManager::try_send_request(Instant now) {
-  if (now < request_time_ || now - channel_.get_receive_time() > GatewayTiming::liveness_timeout)
-    return false;
-  request_time_ = now + context_.feeds.links.get_timing().input_resend_interval;
-  return true;
+  put_account_request(context_, channel_, std::move(request), now);
 }
 
 void CharacterManager::send_list(std::span<const Character> characters) {

@@ -39,8 +39,7 @@ class CharacterManager {
   [[nodiscard]] bool is_applied() const;
   [[nodiscard]] ObjectId find_created_character() const;
   void send_change(std::span<const Character> characters, Instant now);
-  void send_request(proto::AccountRequest request);
-  [[nodiscard]] bool try_send_request(Instant now);
+  void put_request(proto::AccountRequest request, Instant now);
   void send_list(std::span<const Character> characters);
   void refuse_request(const std::string& reason) {
     channel_.close_connection(CloseMessage::REASON_REFUSED, reason);
@@ -55,8 +54,9 @@ class CharacterManager {
   std::uint64_t known_index_ = 0;
   std::optional<Instant> read_deadline_;  // Absent until shard 0 has answered.
   TopicSet topics_{context_.feeds.world.get_mirror()};
-  Instant request_time_ = Instant::min();
-  Instant refresh_time_ = Instant::min();
+  // The timeouts leave time for a repetition between a failover and read_deadline_.
+  RequestTracker<ObjectId> refreshes_{{.initial_timeout = 250ms, .max_timeout = 1s},
+                                      context_.environment.draw_random_number()};
   std::uint64_t deletion_nonce_ = context_.environment.draw_random_number() | 1U;
 };
 

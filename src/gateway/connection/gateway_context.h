@@ -5,6 +5,7 @@
 
 #include "gateway/balancing/load_state.h"
 #include "gateway/connection/account_connections.h"
+#include "gateway/connection/account_request_sender.h"
 #include "gateway/connection/action_quota.h"
 #include "gateway/connection/feed_state.h"
 #include "gateway/connection/gateway_options.h"
@@ -48,7 +49,8 @@ struct GatewayContext {
                                             : std::make_unique<LevelMirror>(environment,
                                                                             feeds.links, definition,
                                                                             *options.level_catalog);
-  PendingLogouts logouts{feeds.links, feeds.world};
+  AccountRequestSender accounts{environment, feeds.links};
+  PendingLogouts logouts{environment, feeds.links, feeds.world, accounts};
   HashMap<std::uint64_t, Redundancy*> redundancy_offers;  // By key.
 };
 

@@ -14,6 +14,8 @@ constexpr Duration queue_proof_lifetime = 120s;
 // After it, the character's district counts as down. The login then keeps an entry that shard 0
 // still has, and gets its position back once the proof is checked.
 constexpr Duration proof_check_timeout = 1s;
+// Between two comparisons of the pending request with the login's state.
+constexpr Duration request_check_interval = 100ms;
 // A healthy district has saved a logout by then.
 constexpr Duration replacement_notice_delay = 2s;
 
@@ -82,8 +84,7 @@ void LoginAdmission::send_request_if_due(GatewayContext& context, const PlayerCh
       now - channel.get_receive_time() > GatewayTiming::liveness_timeout) {
     return;
   }
-  request_time_ = now + (is_queued() ? get_queue_refresh_interval(0)
-                                     : context.feeds.links.get_timing().input_resend_interval);
+  request_time_ = now + (is_queued() ? get_queue_refresh_interval(0) : request_check_interval);
   proto::AccountRequest request;
   request.set_account(account_);
   request.set_is_privileged(is_privileged_);
@@ -101,11 +102,12 @@ void LoginAdmission::send_request_if_due(GatewayContext& context, const PlayerCh
       *admission.mutable_replaced_slot() = conflict_;
     }
   }
-  send_account_request(context, channel, std::move(request));
+  put_account_request(context, channel, std::move(request), now);
 }
 
 void LoginAdmission::send_cancellation(GatewayContext& context,
                                        const PlayerChannel& channel) const {
+  context.accounts.remove_request(to_number(channel.get_connection()));
   if (state_ == State::lookup || !context.definition.is_installed() ||
       (state_ == State::admitted && !ticket_))
     return;
@@ -115,7 +117,7 @@ void LoginAdmission::send_cancellation(GatewayContext& context,
   // The entry still names the former gateway. Otherwise the arrival could be another device's too.
   if (unchecked_proof_) request.mutable_admission()->set_arrival(unchecked_proof_->arrival());
   request.mutable_admission()->set_is_cancelled(true);
-  send_account_request(context, channel, std::move(request));
+  context.accounts.send_cancellation(to_number(channel.get_connection()), std::move(request));
 }
 
 void LoginAdmission::record_approval(const PlayerChannel& channel, Instant now) {

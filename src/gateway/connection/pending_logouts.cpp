@@ -5,33 +5,49 @@
 #include "gateway/connection/input_queue.h"
 
 namespace nimbara::gateway {
+namespace {
+
+// A credit returns at the next check_logouts after the commit.
+constexpr RequestPolicy logout_policy{
+    .credit_count = 1'024, .initial_timeout = 500ms, .max_timeout = 4s};
+// Distinguishes the requester of a lookup from its connection, whose request is cancelled.
+constexpr std::uint64_t lookup_requester_bit = std::uint64_t{1} << 63U;
+
+}  // namespace
+
+PendingLogouts::PendingLogouts(Environment& environment, ShardLinks& links, MirroredWorld& world,
+                               AccountRequestSender& accounts)
+    : links_(links),
+      world_(world),
+      accounts_(accounts),
+      tracker_(logout_policy, environment.draw_random_number()) {}
 
 void PendingLogouts::add_logout(ObjectId character, std::uint64_t login_epoch, Instant now) {
   insert_logout({character, 0}, login_epoch, now);
 }
 
 void PendingLogouts::add_cancellation(const Object& character, std::uint64_t nonce, Instant now) {
-  const Key key{character.id, nonce};
-  send_logout(key, insert_logout(key, character.data->input().login_epoch(), now), now);
+  insert_logout({character.id, nonce}, character.data->input().login_epoch(), now);
 }
 
 void PendingLogouts::start_lookup(ConnectionId connection, std::string account,
                                   ObjectId requested_character, NonceFunction get_nonce,
                                   Instant now) {
-  Lookup& lookup = lookups_.try_emplace(connection, world_).first->second;
+  Lookup& lookup =
+      lookups_.try_emplace(to_number(connection) | lookup_requester_bit, world_).first->second;
   lookup.account = std::move(account);
   lookup.get_nonce = std::move(get_nonce);
-  lookup.request_time = now;
   lookup.deadline = now + GatewayTiming::logout_timeout;
   lookup.requested_character = requested_character;
 }
 
 void PendingLogouts::handle_account_reply(const proto::AccountReply& reply) {
-  const auto entry = lookups_.find(get_requester(reply));
+  const auto entry = lookups_.find(reply.request());
   if (entry == lookups_.end() || entry->second.account != reply.account() ||
       entry->second.character != ObjectId{}) {
     return;
   }
+  accounts_.remove_request(entry->first);
   Lookup& lookup = entry->second;
   const proto::UserRow row = read_user_row(reply);
   for (const ObjectId id : list_characters(reply)) {
@@ -47,58 +63,76 @@ void PendingLogouts::handle_account_reply(const proto::AccountReply& reply) {
   lookups_.erase(entry);
 }
 
-bool PendingLogouts::advance_lookup(ConnectionId connection, Lookup& lookup, Instant now) {
+bool PendingLogouts::advance_lookup(std::uint64_t requester, Lookup& lookup, Instant now) {
   if (const Object* character = world_.get_store().find(lookup.character);
       character != nullptr && world_.has_controller_sections(*character)) {
     add_cancellation(*character, lookup.get_nonce(*character), now);
     return false;
   }
-  if (lookup.character == ObjectId{} && now >= lookup.request_time) {
-    lookup.request_time = now + links_.get_timing().input_resend_interval;
+  if (now >= lookup.deadline) {
+    accounts_.remove_request(requester);
+    return false;
+  }
+  if (lookup.character == ObjectId{}) {
     proto::AccountRequest request;
     request.set_account(lookup.account);
     request.mutable_listing();
-    send_account_request(links_, connection, std::move(request));
+    accounts_.put_request(requester, std::move(request), lookup.deadline, now);
   }
-  return now < lookup.deadline;
+  return true;
 }
 
-PendingLogouts::Logout& PendingLogouts::insert_logout(Key key, std::uint64_t login_epoch,
-                                                      Instant now) {
+void PendingLogouts::insert_logout(Key key, std::uint64_t login_epoch, Instant now) {
   Logout& logout = logouts_.try_emplace(key, world_).first->second;
   logout.topic.replace_topics({{.holder = key.first}});
   logout.login_epoch = login_epoch;
-  logout.resend_time = now + links_.get_timing().input_resend_interval;
   logout.deadline = now + GatewayTiming::logout_timeout;
-  return logout;
+  tracker_.resend_request(key);
+  tracker_.add_request(key, world_.get_mirror().get_holder_shard(key.first));
+  send_due_logouts(now);
 }
 
-void PendingLogouts::resend_logouts(Instant now) {
+bool PendingLogouts::has_ended(Key key, const Logout& logout, Instant now) const {
+  const auto& [id, nonce] = key;
+  const Object* character = world_.get_store().find(id);
+  if (now >= logout.deadline) return true;
+  if (character == nullptr) return false;
+  const proto::InputState& input = character->data->input();
+  if (nonce == 0) return input.login_epoch() != logout.login_epoch;
+  return world_.has_controller_sections(*character) && input.login_nonce() != nonce &&
+         !game::is_login_undecided(*character, logout.login_epoch, nonce);
+}
+
+void PendingLogouts::check_logouts(Instant now) {
   for (auto entry = lookups_.begin(); entry != lookups_.end();) {
     entry =
         advance_lookup(entry->first, entry->second, now) ? std::next(entry) : lookups_.erase(entry);
   }
-  std::erase_if(logouts_, [&](const auto& entry) {
-    const auto& [id, nonce] = entry.first;
-    const Object* character = world_.get_store().find(id);
-    if (now >= entry.second.deadline) return true;
-    if (character == nullptr) return false;
-    const proto::InputState& input = character->data->input();
-    if (nonce == 0) return input.login_epoch() != entry.second.login_epoch;
-    return world_.has_controller_sections(*character) && input.login_nonce() != nonce &&
-           !game::is_login_undecided(*character, entry.second.login_epoch, nonce);
-  });
-  for (auto& [key, logout] : logouts_) {
-    if (now >= logout.resend_time && world_.get_store().contains(key.first))
-      send_logout(key, logout, now);
+  for (auto entry = logouts_.begin(); entry != logouts_.end();) {
+    const Key key = entry->first;
+    const bool is_pending = !has_ended(key, entry->second, now);
+    if (is_pending && world_.get_store().contains(key.first)) {
+      tracker_.add_request(key, world_.get_mirror().get_holder_shard(key.first));
+    } else {
+      tracker_.remove_request(key);
+    }
+    entry = is_pending ? std::next(entry) : logouts_.erase(entry);
   }
+  send_due_logouts(now);
 }
 
-void PendingLogouts::send_logout(Key key, Logout& logout, Instant now) {
-  logout.resend_time = now + links_.get_timing().input_resend_interval;
-  ShardFeed& feed = links_.open_feed(world_.get_mirror().get_holder_shard(key.first));
-  const InputWriter writer{*feed.input_message.mutable_inputs(), key.first, logout.login_epoch};
-  writer.add_input().mutable_logout()->set_cancelled_nonce(key.second);
+void PendingLogouts::restart_destination(ShardId shard, Instant now) {
+  tracker_.restart_destination(shard);
+  send_due_logouts(now);
+}
+
+void PendingLogouts::send_due_logouts(Instant now) {
+  for (const auto& due : tracker_.take_due_requests(now)) {
+    const auto& [character, nonce] = due.key;
+    const InputWriter writer{*links_.open_feed(due.destination).input_message.mutable_inputs(),
+                             character, logouts_.at(due.key).login_epoch};
+    writer.add_input().mutable_logout()->set_cancelled_nonce(nonce);
+  }
 }
 
 }  // namespace nimbara::gateway

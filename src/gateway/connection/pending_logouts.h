@@ -1,9 +1,10 @@
-// Repeats the logouts of sessions that have ended, since a failover drops the inputs in flight.
+// Sends the logouts of sessions that have ended, and again if a failover may have dropped them.
 #pragma once
 
 #include <functional>
 #include <map>
 
+#include "gateway/connection/account_request_sender.h"
 #include "gateway/mirror/mirrored_world.h"
 #include "gateway/view/subscriptions.h"
 
@@ -14,21 +15,23 @@ class PendingLogouts {
   // Returns the nonce that a login has in `character`, or else the one that it would get.
   using NonceFunction = std::function<std::uint64_t(const Object& character)>;
 
-  PendingLogouts(ShardLinks& links, MirroredWorld& world) : links_(links), world_(world) {}
+  PendingLogouts(Environment& environment, ShardLinks& links, MirroredWorld& world,
+                 AccountRequestSender& accounts);
 
-  // The caller has sent the logout at `now`.
   void add_logout(ObjectId character, std::uint64_t login_epoch, Instant now);
-  // Sends and repeats the cancellation of the login with `nonce`, which has yet to apply to
+  // Sends the cancellation of the login with `nonce`, which has yet to apply to
   // `character`.
   void add_cancellation(const Object& character, std::uint64_t nonce, Instant now);
-  // Asks shard 0 for the account's characters, under the number of the closed `connection`. It then
+  // Asks shard 0 for the account's characters, for the closed `connection`. It then
   // cancels the login of `requested_character` if that is among them, or of the default one for 0.
   void start_lookup(ConnectionId connection, std::string account, ObjectId requested_character,
                     NonceFunction get_nonce, Instant now);
   void handle_account_reply(const proto::AccountReply& reply);
   // Call it periodically. It forgets each logout whose login has ended or whose deadline has
   // passed.
-  void resend_logouts(Instant now);
+  void check_logouts(Instant now);
+  // The inputs in flight to `shard` may be lost.
+  void restart_destination(ShardId shard, Instant now);
   [[nodiscard]] bool has_logouts() const { return !logouts_.empty() || !lookups_.empty(); }
 
  private:
@@ -37,7 +40,6 @@ class PendingLogouts {
 
     TopicSet topic;  // Keeps the character in the mirror.
     std::uint64_t login_epoch = 0;
-    Instant resend_time;
     Instant deadline;
   };
 
@@ -49,21 +51,23 @@ class PendingLogouts {
     ObjectId requested_character{};
     ObjectId character{};  // 0 until shard 0 has answered.
     NonceFunction get_nonce;
-    Instant request_time;
     Instant deadline;
   };
 
   using Key = std::pair<ObjectId, std::uint64_t>;  // The character and Logout.cancelled_nonce.
 
-  Logout& insert_logout(Key key, std::uint64_t login_epoch, Instant now);
+  void insert_logout(Key key, std::uint64_t login_epoch, Instant now);
   // Returns false once the lookup has ended.
-  bool advance_lookup(ConnectionId connection, Lookup& lookup, Instant now);
-  void send_logout(Key key, Logout& logout, Instant now);
+  bool advance_lookup(std::uint64_t requester, Lookup& lookup, Instant now);
+  [[nodiscard]] bool has_ended(Key key, const Logout& logout, Instant now) const;
+  void send_due_logouts(Instant now);
 
   ShardLinks& links_;
   MirroredWorld& world_;
+  AccountRequestSender& accounts_;
   std::map<Key, Logout> logouts_;
-  std::map<ConnectionId, Lookup> lookups_;
+  RequestTracker<Key> tracker_;              // The logouts whose characters are in the mirror.
+  std::map<std::uint64_t, Lookup> lookups_;  // By AccountRequest.request.
 };
 
 }  // namespace nimbara::gateway

@@ -85,6 +85,7 @@ PlayerConnection::PlayerConnection(GatewayContext& context, ConnectionMigration 
 }
 
 PlayerConnection::~PlayerConnection() {
+  context_.accounts.remove_request(to_number(channel_.get_connection()));
   if (Redundancy* offer = find_offer(client_.redundancy_key)) offer->withdraw_offer();
 }
 

@@ -327,11 +327,10 @@ const Object* PlayerSession::find_controlled_character() {
   return character;
 }
 
-// The connection is about to close, so the session can't repeat the logout itself.
+// The connection is about to close, so the session can't await the logout itself.
 void PlayerSession::forward_immediate_logout() {
   const std::optional<proto::SessionProof>& proof = get_proof();
   if (!proof || std::exchange(has_forwarded_immediate_logout_, true)) return;
-  inputs_.make_input_writer(proof->login_epoch()).add_input().mutable_logout();
   context_.logouts.add_logout(get_character(), proof->login_epoch(),
                               context_.environment.get_time());
 }

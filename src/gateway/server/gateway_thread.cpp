@@ -189,11 +189,12 @@ void GatewayThread::check_timers(Instant now) {
     limit_check_time_ = now + GatewayTiming::report_interval;
     connections_.check_limits(now);
     context_.feeds.trails.expire_trails(now);
-    context_.logouts.resend_logouts(now);
+    context_.logouts.check_logouts(now);
     rounds_.report_stages();
     if (context_.definition.is_installed() && !shutdown_.has_started()) send_reports(now);
   }
   connections_.advance_character_requests(now);
+  context_.accounts.send_due_requests(now);
   context_.feeds.check_links(now);
 }
 

@@ -29,7 +29,10 @@ void LogDispatcher::handle_message(ShardFeed& feed, ConnectionId connection,
     connections_.visit_sessions(ConnectionState::established, [&](PlayerSession& session) {
       if (session.get_shard() == feed.shard) session.mark_resumed();
     });
-    if (feed.shard == directory_shard) connections_.expire_account_requests();
+    if (feed.shard == directory_shard) {
+      context_.accounts.restart_requests(now);
+      connections_.expire_account_requests();
+    }
   }
   if (!message) return;
   FeedState& feeds = context_.feeds;
@@ -99,6 +102,7 @@ void LogDispatcher::install_definition(const proto::WorldDefinition& definition)
 }
 
 void LogDispatcher::handle_account_reply(const proto::AccountReply& reply) {
+  if (!context_.accounts.handle_reply(reply, context_.environment.get_time())) return;
   connections_.handle_account_reply(reply);
   context_.logouts.handle_account_reply(reply);
   can_joining_advance_ = true;
@@ -121,6 +125,7 @@ void LogDispatcher::handle_forced_recovery(ShardId shard, LogIndex surviving_ind
 }
 
 void LogDispatcher::expire_requests(ShardId shard) {
+  context_.logouts.restart_destination(shard, context_.environment.get_time());
   for (const ConnectionState state : ConnectionTable::session_states) {
     connections_.visit_sessions(state, [shard](PlayerSession& session) {
       if (session.get_shard() == shard) session.expire_requests();

@@ -39,13 +39,15 @@ void write_slot(ObjectId character, std::uint64_t ticket, proto::PlayerSlot& slo
 
 }  // namespace
 
+bool SlotAllocator::needs_slot(const proto::UserRow& row) const {
+  return row.requires_tickets() || needs_slots_for_all(get_limits());
+}
+
 void SlotAllocator::handle_request(ConnectionId connection, const proto::AccountRequest& request,
                                    ObjectId character, const AccountState& account,
                                    proto::AccountReply& reply, Instant now) {
   follow_definition();
   const proto::AccountRequest::Admission& admission = request.admission();
-  if (!account.row.requires_tickets() && !needs_slots_for_all(get_limits()))
-    return reply.set_needs_no_slot(true);
   start_loading();
   if (state_ == State::loading) return;
   // Without an admission, the reply lets the gateway subscribe while the slot is being saved.
@@ -95,8 +97,11 @@ void SlotAllocator::admit_login(WaitingLogin login,
     const std::uint64_t* saved_ticket = authority_.get_metadata().player_slots.find(character);
     if (saved_ticket != nullptr && *saved_ticket == entry->second.ticket)
       return write_slot(character, *saved_ticket, *reply.mutable_slot());
-    entry->second.login = std::move(login);
-    return;
+    std::vector<WaitingLogin>& logins = entry->second.logins;
+    std::erase_if(logins,
+                  [&](const WaitingLogin& other) { return other.requester == login.requester; });
+    logins.push_back(std::move(login));
+    return reply.set_is_pending(true);
   }
   if (const auto conflict = find_conflict(characters); conflict != slots_.end()) {
     auto& [other_character, slot] = *conflict;
@@ -117,6 +122,7 @@ void SlotAllocator::admit_login(WaitingLogin login,
   }
   if (queue_.get_length() == 0 && can_grant_slot(now)) {
     grant_slot(std::move(login), now);
+    reply.set_is_pending(true);
   } else {
     queue_login(std::move(login), reply, now);
   }
@@ -152,7 +158,7 @@ void SlotAllocator::grant_slot(WaitingLogin login, Instant now) {
   queue_.erase_login(character);
   const std::uint64_t ticket =
       std::max(to_number(authority_.get_metadata().index), login.spent_ticket) + 1;
-  if (slots_.try_emplace(character, Slot{ticket, now + absent_client_timeout, std::move(login)})
+  if (slots_.try_emplace(character, Slot{ticket, now + absent_client_timeout, {std::move(login)}})
           .second) {
     changed_characters_.insert(character);
   }
@@ -193,17 +199,20 @@ void SlotAllocator::handle_applied(const proto::ChangePlayerSlots& change, Insta
   for (const proto::PlayerSlot& granted : change.granted_slots()) {
     const auto entry = slots_.find(ObjectId{granted.character()});
     if (entry == slots_.end() || entry->second.ticket != granted.ticket()) continue;
-    const std::optional<WaitingLogin> login = std::exchange(entry->second.login, std::nullopt);
-    if (!login) continue;
-    proto::FromReplica message =
-        make_account_reply(login->account, login->requester.request,
-                           read_account(authority_.get_state(), login->account));
-    // An erasure may have removed the account, which the repeated request then learns.
-    if (message.account_reply().character() == 0) continue;
-    *message.mutable_account_reply()->mutable_slot() = granted;
-    *message.mutable_account_reply()->mutable_observation() =
-        get_served_position(authority_.get_metadata());
-    peers_.send(login->requester.connection, message);
+    for (const WaitingLogin& login : std::exchange(entry->second.logins, {})) {
+      proto::FromReplica message =
+          make_account_reply(login.account, login.requester.request,
+                             read_account(authority_.get_state(), login.account));
+      proto::AccountReply& reply = *message.mutable_account_reply();
+      // An erasure may have removed the account, which the repeated request then learns.
+      if (reply.character() == 0) {
+        reply.set_must_repeat(true);
+      } else {
+        *reply.mutable_slot() = granted;
+        *reply.mutable_observation() = get_served_position(authority_.get_metadata());
+      }
+      peers_.send(login.requester.connection, message);
+    }
   }
 }
 

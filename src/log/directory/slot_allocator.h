@@ -23,7 +23,8 @@ class SlotAllocator {
   SlotAllocator(const Authority& authority, PeerTable& peers, RecordProposer& proposer)
       : authority_(authority), peers_(peers), proposer_(proposer) {}
 
-  // `request` has an admission, which the row of `account` permits for `character`.
+  [[nodiscard]] bool needs_slot(const proto::UserRow& row) const;
+  // `request` has an admission, which the row of `account` permits for `character`, with a slot.
   void handle_request(ConnectionId connection, const proto::AccountRequest& request,
                       ObjectId character, const AccountState& account, proto::AccountReply& reply,
                       Instant now);
@@ -50,7 +51,7 @@ class SlotAllocator {
   struct Slot {
     std::uint64_t ticket = 0;
     Instant query_time;
-    std::optional<WaitingLogin> login;      // Waits until the slot is saved.
+    std::vector<WaitingLogin> logins;       // They wait until the slot is saved.
     std::optional<WaitingLogin> successor;  // The same user's login, which gets the slot next.
     // The highest reported InputState.ticket, which a further login of the character raises.
     std::uint64_t login_ticket = ticket;

@@ -5,6 +5,7 @@
 #include "core/check.h"
 #include "protocol/codec/accounts.h"
 #include "protocol/codec/districts.h"
+#include "protocol/codec/player_limits.h"
 
 namespace nimbara::shard {
 namespace {
@@ -14,8 +15,6 @@ using Staff = proto::MessagePayload::Staff;
 
 constexpr Duration min_query_interval = 50ms;
 constexpr Duration max_query_interval = 1s;
-// Gateways repeat their requests more often.
-constexpr Duration completion_timeout = 5s;
 constexpr Duration stored_command_timeout = 6 * stored_command_report_interval;
 constexpr int max_job_count_per_poll = 256;
 
@@ -106,7 +105,7 @@ void UserDirectory::request_completion(const std::string& account, bool may_wake
   Job& job = schedule_job(account);
   job.may_wake |= may_wake;
   if (may_wake) {
-    job.completion_deadline = environment_.get_time() + completion_timeout;
+    job.completion_deadline = environment_.get_time() + account_request_retention;
   } else {
     job.awaits_reports = true;
   }
@@ -267,7 +266,9 @@ std::optional<proto::Record> UserDirectory::complete_account(const std::string& 
     return record;
   }
   if (state.is_row_complete() || !has_all_reports(state, job.reports)) return std::nullopt;
-  const proto::UserRow row = complete_row(state, job.reports, get_wall_time_us());
+  proto::UserRow row = complete_row(state, job.reports, get_wall_time_us());
+  // A first login can make only a console's account a service, so the others need no second change.
+  if (!account.starts_with(console_account_prefix)) row.set_is_kind_decided(true);
   const auto needs_copy = [&](const Character& character) {
     return character.saved_version() < row.version();
   };

@@ -164,7 +164,8 @@ Instant LeaderService::poll(Instant now) {
     proposer_.propose(std::move(*record));
   }
   return std::min({delivery_deadline, coordinator_.get_next_poll_time(), districts_.poll(now),
-                   gateways_.poll(now), edits_.poll(now), proposer_.poll(now)});
+                   accounts_.poll(now), gateways_.poll(now), edits_.poll(now),
+                   proposer_.poll(now)});
 }
 
 void LeaderService::end_leadership() {

@@ -35,6 +35,9 @@ inline constexpr std::uint32_t max_user_character_count = 16;
 // the time that a client needs to reach another gateway.
 inline constexpr Duration absent_client_timeout = 10s;
 
+// How long the leader keeps an unanswered AccountRequest that is not repeated.
+inline constexpr Duration account_request_retention = 10s;
+
 // A request that ends a session is void after this much world time, since its client may have left.
 // Its sender repeats it while the client waits.
 inline constexpr Duration replacement_lifetime = 3s;
