@@ -52,7 +52,7 @@ TEST_F(SessionTest, RefusesBadFirstMessages) {
            {std::string(17 << 20, 'x'), "the limit is"},
            {parse_text<proto::ToReplica>("inputs {}").SerializeAsString(), "must be a PeerHello"},
            {parse_text<proto::ToReplica>("hello { protocol_version: 9 }").SerializeAsString(),
-            "protocol_version is 9; this replica supports 5"}}) {
+            "protocol_version is 9; this replica supports 6"}}) {
     const ConnectionId connection = environment.add_connection();
     service.handle_connect(connection, {Role::gateway, "gateway"});
     service.handle_message(connection, bytes);

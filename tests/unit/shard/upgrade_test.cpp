@@ -32,7 +32,7 @@ TEST_F(UpgradeTest, RefusesEveryRoleOfAnOlderRelease) {
 
     send_text(connection, "hello { protocol_version: 1 }");
 
-    expect_refusal(connection, "protocol_version is 1; this replica supports 5");
+    expect_refusal(connection, "protocol_version is 1; this replica supports 6");
   }
 }
 
