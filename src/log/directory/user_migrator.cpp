@@ -6,7 +6,7 @@
 namespace nimbara::shard {
 namespace {
 
-// The other shards have connected to a new leader by then.
+// By then the other shards have connected to a new leader, and an import has ended.
 constexpr Duration start_delay = 2s;
 constexpr Duration slice_interval = 20ms;
 constexpr int max_slice_character_count = 1'024;
@@ -25,14 +25,23 @@ std::size_t count_recoveries(const TransferState& transfers) {
 UserMigrator::UserMigrator(const Authority& authority, UserDirectory& users, Instant now)
     : authority_(authority),
       users_(users),
-      slice_time_(now + start_delay),
       recovery_count_(count_recoveries(authority.get_metadata().transfers)) {
-  const proto::WorldDefinition& definition = *authority.get_metadata().definition;
-  // The pass starts with a copy of every account's id, which other worlds need not wait for.
-  if (ShardId{definition.shard()} != directory_shard ||
-      (definition.player_limits().max_character_count() <= 1 && recovery_count_ == 0)) {
-    slice_time_ = Instant::max();
+  if (ShardId{authority.get_metadata().definition->shard()} == directory_shard &&
+      recovery_count_ > 0) {
+    slice_time_ = now + start_delay;
   }
+}
+
+void UserMigrator::detect_import(Instant now) {
+  const AuthorityState& state = authority_.get_state();
+  const auto count = static_cast<std::int64_t>(state.keys.get_character_count()) -
+                     static_cast<std::int64_t>(state.metadata.users.get_character_count());
+  if (count <= std::exchange(rowless_count_, count) ||
+      ShardId{state.metadata.definition->shard()} != directory_shard) {
+    return;
+  }
+  unvisited_characters_.reset();
+  slice_time_ = now + start_delay;
 }
 
 void UserMigrator::handle_applied() {
@@ -47,6 +56,7 @@ void UserMigrator::handle_applied() {
 }
 
 Instant UserMigrator::poll(Instant now) {
+  detect_import(now);
   if (now < slice_time_) return slice_time_;
   if (users_.get_job_count() >= max_job_count) return slice_time_ = now + slice_interval;
   const AuthorityState& state = authority_.get_state();
@@ -61,7 +71,7 @@ Instant UserMigrator::poll(Instant now) {
     const bool has_row = state.metadata.users.find_user(id) != ObjectId{};
     if ((has_row && recovery_count_ == 0) || !state.keys.has_key(id)) continue;
     const std::optional<AccountKey> key = parse_account_key(state.keys.get_key(id));
-    if (!key || (!has_row && key->character_number != 2)) continue;
+    if (!key) continue;
     has_row ? users_.request_verification(std::string{key->account})
             : users_.request_completion(std::string{key->account}, /*may_wake=*/false);
     ++user_count;
