@@ -14,7 +14,6 @@ constexpr Duration report_interval = 500ms;
 constexpr Duration check_interval = 50ms;
 // Nodes are connected to every replica, so they attach to a new leader within a round trip.
 constexpr Duration attach_delay = 300ms;
-constexpr Duration request_interval = 100ms;
 // Without an answer from shard 0, a new node serves the shard that it has dialled.
 constexpr Duration placement_timeout = 2s;
 // If more nodes are isolated, their replacements probably would be too, until no district had any
@@ -57,13 +56,19 @@ void PoolAgent::handle_attach(ConnectionId connection, const proto::Attach& atta
   }
   waiting_nodes_[attach.nonce()] = {connection, attach,
                                     environment_.get_time() + placement_timeout};
-  request_placement(attach.nonce());
+  placement_requests_.add_request(attach.nonce(), directory_shard);
 }
 
 void PoolAgent::handle_disconnect(ConnectionId connection) {
   movable_connections_.erase(connection);
-  std::erase_if(waiting_nodes_,
-                [&](const auto& entry) { return entry.second.connection == connection; });
+  std::erase_if(waiting_nodes_, [&](const auto& entry) {
+    return entry.second.connection == connection && placement_requests_.remove_request(entry.first);
+  });
+}
+
+void PoolAgent::restart_destination(ShardId shard) {
+  if (shard == directory_shard) next_report_time_ = {};
+  placement_requests_.restart_destination(shard);
 }
 
 void PoolAgent::handle_applied(const proto::Record& record, const ApplyResult& result) {
@@ -86,13 +91,23 @@ void PoolAgent::answer_request(const proto::ShardMessage& request) {
     for (auto& [donor, moves] : pool_->plan_urgent_moves(now)) send_moves(donor, std::move(moves));
     return;
   }
-  const std::uint64_t nonce = request.placement_request().nonce();
-  const std::optional<ShardId> shard = pool_->place_node(nonce, now);
-  if (!shard) return;
-  proto::ShardMessage answer;
-  answer.mutable_placement()->set_nonce(nonce);
-  answer.mutable_placement()->set_shard(to_number(*shard));
-  send_answer(source, std::move(answer));
+  held_placements_[request.placement_request().nonce()] = {source, now + placement_timeout};
+  answer_placements(now);
+}
+
+void PoolAgent::answer_placements(Instant now) {
+  if (!pool_) return;
+  std::erase_if(held_placements_, [&](const auto& entry) {
+    const auto& [nonce, held] = entry;
+    if (now >= held.deadline) return true;
+    const std::optional<ShardId> shard = pool_->place_node(nonce, now);
+    if (!shard) return false;
+    proto::ShardMessage answer;
+    answer.mutable_placement()->set_nonce(nonce);
+    answer.mutable_placement()->set_shard(to_number(*shard));
+    send_answer(held.source, std::move(answer));
+    return true;
+  });
 }
 
 void PoolAgent::send_answer(ShardId shard, proto::ShardMessage answer) {
@@ -115,9 +130,17 @@ void PoolAgent::handle_answer(const proto::ShardMessage& answer) {
 Instant PoolAgent::poll() {
   if (shard_count_ == 1) return Instant::max();
   const Instant now = environment_.get_time();
-  if (now >= next_check_time_) send_report_if_due(now);
-  if (!waiting_nodes_.empty() && now >= next_request_time_) repeat_placement_requests(now);
-  return waiting_nodes_.empty() ? next_check_time_ : std::min(next_check_time_, next_request_time_);
+  if (now >= next_check_time_) {
+    send_report_if_due(now);
+    answer_placements(now);
+    end_expired_placements(now);
+  }
+  for (const auto& due : placement_requests_.take_due_requests(now)) {
+    proto::ShardMessage request;
+    request.mutable_placement_request()->set_nonce(due.key);
+    send_to_pool(std::move(request));
+  }
+  return std::min(next_check_time_, placement_requests_.get_deadline());
 }
 
 void PoolAgent::send_to_pool(proto::ShardMessage request) {
@@ -125,27 +148,17 @@ void PoolAgent::send_to_pool(proto::ShardMessage request) {
   answer_request(request);
 }
 
-void PoolAgent::request_placement(std::uint64_t nonce) {
-  proto::ShardMessage request;
-  request.mutable_placement_request()->set_nonce(nonce);
-  send_to_pool(std::move(request));
-}
-
-void PoolAgent::repeat_placement_requests(Instant now) {
-  next_request_time_ = now + request_interval;
+void PoolAgent::end_expired_placements(Instant now) {
   for (auto entry = waiting_nodes_.begin(); entry != waiting_nodes_.end();) {
     const std::uint64_t nonce = entry->first;
-    if (now >= (entry++)->second.deadline) {
-      complete_placement(nonce, own_shard_);
-    } else {
-      request_placement(nonce);
-    }
+    if (now >= (entry++)->second.deadline) complete_placement(nonce, own_shard_);
   }
 }
 
 void PoolAgent::complete_placement(std::uint64_t nonce, ShardId shard) {
   const auto entry = waiting_nodes_.extract(nonce);
   if (!entry) return;
+  placement_requests_.remove_request(nonce);
   const WaitingNode& node = entry.mapped();
   if (shard == own_shard_) return sessions_.handle_attach(node.connection, node.attach);
   send_assignment(node.connection, to_number(shard), nonce);

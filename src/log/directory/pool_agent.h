@@ -24,14 +24,19 @@ class PoolAgent {
   void handle_request(ConnectionId connection, const proto::ShardMessage& request);
   // For a Placement or NodeMoves.
   void handle_answer(const proto::ShardMessage& answer);
-  // Call it when shard 0 has a new leader, whose pool knows nothing yet.
-  void schedule_report() { next_report_time_ = {}; }
+  // A new leader of shard 0 has a pool that knows nothing yet.
+  void restart_destination(ShardId shard);
   [[nodiscard]] Instant poll();
 
  private:
   struct WaitingNode {
     ConnectionId connection{};
     proto::Attach attach;
+    Instant deadline;
+  };
+  // A PlacementRequest that the pool can't answer yet.
+  struct HeldPlacement {
+    ShardId source{};
     Instant deadline;
   };
   struct MovableNode {
@@ -43,8 +48,8 @@ class PoolAgent {
   void send_answer(ShardId shard, proto::ShardMessage answer);
   void send_moves(ShardId shard, proto::NodeMoves moves);
   void send_to_pool(proto::ShardMessage request);
-  void request_placement(std::uint64_t nonce);
-  void repeat_placement_requests(Instant now);
+  void answer_placements(Instant now);
+  void end_expired_placements(Instant now);
   void complete_placement(std::uint64_t nonce, ShardId shard);
   void send_report_if_due(Instant now);
   [[nodiscard]] double get_load(SessionId session) const;
@@ -63,6 +68,8 @@ class PoolAgent {
   std::size_t shard_count_;
   std::optional<coordinator::NodePool> pool_;           // On shard 0 of several.
   std::map<std::uint64_t, WaitingNode> waiting_nodes_;  // By nonce.
+  RequestTracker<std::uint64_t> placement_requests_ = links_.make_request_tracker<std::uint64_t>();
+  std::map<std::uint64_t, HeldPlacement> held_placements_;  // By nonce.
   std::set<ConnectionId> movable_connections_;
   std::vector<std::uint64_t> arrived_nonces_;
   // The connection of each shard's latest request.
@@ -71,7 +78,6 @@ class PoolAgent {
   std::uint32_t reported_node_count_ = 0;
   Instant next_check_time_;
   Instant next_report_time_;
-  Instant next_request_time_;
 };
 
 }  // namespace nimbara::shard

@@ -2,7 +2,8 @@
 // that only rises. The character's owner accepts the login of an offline character only with a
 // ticket above the last one that the character has saved. So a slot is certainly free once its
 // character has been offline at that ticket. Each shard reports its logouts, and the allocator also
-// asks about every slot periodically and has an unused ticket revoked. No timeout frees a slot.
+// asks periodically about every slot that no shard lists as online, and has an unused ticket
+// revoked. No timeout frees a slot.
 //
 // The slots of concurrent logins share one record. A login needs no slot if the world has no
 // max_player_count, allows one online character, and the user has only one.
@@ -26,6 +27,8 @@ constexpr Duration collection_duration = 5s;
 constexpr Duration return_duration = 2s;
 constexpr Duration query_interval = 100ms;
 constexpr Duration slot_query_interval = 2s;  // Applies to one slot.
+// A shard lists its online characters about once in slot_query_interval.
+constexpr Duration online_report_margin = 1s;
 // Limits the slots in a query, and the grants in a poll.
 constexpr int max_slice_size = 1'024;
 constexpr std::size_t max_queue_length = 200'000;
@@ -188,6 +191,9 @@ void SlotAllocator::handle_report(ShardId source, const proto::SlotReport& repor
   for (const proto::PlayerSlot& online : report.online_characters()) {
     add_online_character(ObjectId{online.character()}, online.ticket(), now);
     record_login_ticket(online);
+    // Its shard ignores a query, and pushes its logout.
+    if (const auto entry = slots_.find(ObjectId{online.character()}); entry != slots_.end())
+      entry->second.query_time = now + slot_query_interval + online_report_margin;
   }
   for (const proto::PlayerSlot& online : report.newer_logins()) record_login_ticket(online);
   for (const proto::PlayerSlot& offline : report.offline_characters())

@@ -3,11 +3,6 @@
 #include "protocol/codec/districts.h"
 
 namespace nimbara::shard {
-namespace {
-
-constexpr Duration retry_interval = 1s;
-
-}  // namespace
 
 proto::ChunkReply make_chunk_reply(const ShardMetadata& metadata,
                                    const proto::ChunkRequest& request) {
@@ -36,6 +31,7 @@ void ChunkCopier::handle_reply(const proto::ChunkReply& reply) {
     return;
   }
   state_ = State::proposed;
+  requests_.remove_request(missing_hashes_.back());
   proto::Record record;
   record.mutable_store_chunk()->set_data(reply.data());
   proposer_.propose(std::move(record));
@@ -48,16 +44,24 @@ void ChunkCopier::handle_stored_chunk() {
 }
 
 Instant ChunkCopier::poll(Instant now) {
-  if (is_complete() || state_ == State::proposed) return Instant::max();
-  const Instant due_time =
-      request_time_ + (state_ == State::idle ? assets::chunk_interval : retry_interval);
-  if (now < due_time) return due_time;
-  proto::ShardMessage message;
-  message.mutable_chunk_request()->set_hash(assets::encode_hash(missing_hashes_.back()));
-  links_.send(directory_shard, std::move(message));
-  state_ = State::requested;
-  request_time_ = now;
-  return now + retry_interval;
+  if (!is_complete() && state_ != State::proposed) {
+    const Instant due_time = request_time_ + assets::chunk_interval;
+    if (state_ == State::idle && now < due_time) return due_time;
+    state_ = State::requested;
+    requests_.add_request(missing_hashes_.back(), directory_shard);
+  }
+  for (const auto& due : requests_.take_due_requests(now)) {
+    // A newer definition may have replaced the one with this chunk.
+    if (is_complete() || due.key != missing_hashes_.back()) {
+      requests_.remove_request(due.key);
+      continue;
+    }
+    proto::ShardMessage message;
+    message.mutable_chunk_request()->set_hash(assets::encode_hash(due.key));
+    links_.send(directory_shard, std::move(message));
+    request_time_ = now;
+  }
+  return requests_.get_deadline();
 }
 
 }  // namespace nimbara::shard

@@ -24,6 +24,7 @@ class ChunkCopier {
   void handle_reply(const proto::ChunkReply& reply);
   // Call it for each applied StoreChunk.
   void handle_stored_chunk();
+  void restart_destination(ShardId shard) { requests_.restart_destination(shard); }
   [[nodiscard]] Instant poll(Instant now);
 
  private:
@@ -34,6 +35,7 @@ class ChunkCopier {
   RecordProposer& proposer_;
   std::vector<assets::Hash> missing_hashes_;  // The last one is next.
   State state_ = State::idle;
+  RequestTracker<assets::Hash> requests_ = links_.make_request_tracker<assets::Hash>();
   Instant request_time_;
 };
 

@@ -6,10 +6,10 @@
 namespace nimbara::shard {
 namespace {
 
-// A link may drop a message, and its receiver may lose its leadership.
-constexpr Duration repeat_interval = 100ms;
 // For a leader that answers pings but saves nothing.
 constexpr Duration round_timeout = 3s;
+// Between a round's local checks for unreachable shards.
+constexpr Duration round_check_interval = 100ms;
 
 }  // namespace
 
@@ -28,10 +28,14 @@ void EventBarrierService::handle_shard_request(ConnectionId connection, ShardId 
 }
 
 void EventBarrierService::handle_answer(const proto::ShardMessage& answer) {
-  late_shards_.erase(ShardId{answer.source_shard()});
-  if (!round_ || round_->id != answer.saved_event_barrier()) return;
-  round_->indexes.at(answer.source_shard()) =
-      to_number(get_known_index(answer.known_indexes(), ShardId{answer.source_shard()}));
+  const ShardId shard{answer.source_shard()};
+  late_shards_.erase(shard);
+  requests_.remove_request(shard);
+  if (!round_) return;
+  std::uint64_t& index = round_->indexes.at(to_number(shard));
+  if (round_->id == answer.saved_event_barrier())
+    index = to_number(get_known_index(answer.known_indexes(), shard));
+  if (index == 0) requests_.add_request(shard, shard);
 }
 
 void EventBarrierService::handle_applied(const proto::Record& record) {
@@ -64,22 +68,12 @@ Instant EventBarrierService::poll(Instant now) {
     round_.reset();
   }
   if (!round_ && !waiting_requests_.empty()) start_round(now);
-  if (!round_ && late_shards_.empty()) return Instant::max();
-  if (now >= repeat_time_) send_requests(now);
-  return repeat_time_;
-}
-
-void EventBarrierService::send_requests(Instant now) {
-  repeat_time_ = now + repeat_interval;
-  proto::ShardMessage message;
-  message.set_event_barrier_request(latest_round_id_);
-  const auto shard_count = get_shard_count(*authority_.get_metadata().definition);
-  for (ShardId shard{}; to_number(shard) < shard_count; shard = get_successor(shard)) {
-    if (shard != get_own_shard() &&
-        (round_ ? round_->indexes[to_number(shard)] == 0 : late_shards_.contains(shard))) {
-      links_.send(shard, message);
-    }
+  for (const auto& due : requests_.take_due_requests(now)) {
+    proto::ShardMessage message;
+    message.set_event_barrier_request(latest_round_id_);
+    links_.send(due.destination, std::move(message));
   }
+  return std::min(requests_.get_deadline(), round_ ? now + round_check_interval : Instant::max());
 }
 
 void EventBarrierService::start_round(Instant now) {
@@ -88,7 +82,9 @@ void EventBarrierService::start_round(Instant now) {
                  .deadline = now + round_timeout};
   round_->indexes.resize(get_shard_count(*authority_.get_metadata().definition));
   latest_round_id_ = round_->id;
-  repeat_time_ = now;
+  for (ShardId shard{}; to_number(shard) < round_->indexes.size(); shard = get_successor(shard)) {
+    if (shard != get_own_shard()) requests_.add_request(shard, shard);
+  }
   handle_shard_request({}, get_own_shard(), round_->id);
 }
 

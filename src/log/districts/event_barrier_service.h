@@ -26,6 +26,7 @@ class EventBarrierService {
   void handle_answer(const proto::ShardMessage& answer);
   // Call it for every applied ReadBarrier.
   void handle_applied(const proto::Record& record);
+  void restart_destination(ShardId shard) { requests_.restart_destination(shard); }
   [[nodiscard]] Instant poll(Instant now);
 
  private:
@@ -46,7 +47,6 @@ class EventBarrierService {
   [[nodiscard]] ShardId get_own_shard() const {
     return ShardId{authority_.get_metadata().definition->shard()};
   }
-  void send_requests(Instant now);
   void start_round(Instant now);
   [[nodiscard]] bool is_round_complete(Instant now);
 
@@ -58,7 +58,8 @@ class EventBarrierService {
   Requests waiting_requests_;  // They arrived after the start of `round_`.
   std::optional<Round> round_;
   std::uint64_t latest_round_id_ = 0;
-  Instant repeat_time_;
+  // A shard gets the latest round only after it has answered the previous request.
+  RequestTracker<ShardId> requests_ = links_.make_request_tracker<ShardId>();
   // They have missed a round's deadline. No round waits for them until they answer again.
   std::set<ShardId> late_shards_;
   std::map<ShardId, Proposal> proposals_;  // By source, which may be this shard.

@@ -5,8 +5,7 @@
 namespace nimbara::shard {
 namespace {
 
-// A link may drop a message, and its receiver may lose its leadership.
-constexpr Duration repeat_interval = 500ms;
+constexpr Duration field_relay_delay = 500ms;
 
 proto::FromReplica make_message(const WorldFieldMap& fields) {
   proto::FromReplica message;
@@ -41,10 +40,12 @@ void WorldFieldRelay::handle_applied(const proto::Record& record) {
   const std::uint64_t change_count = get_fields().get_change_count();
   if (std::exchange(sent_change_count_, change_count) == change_count) return;
   for (const proto::Transaction& transaction : record.session_record().batch().transactions()) {
-    for (const proto::WorldField& field : transaction.world_fields())
+    for (const proto::WorldField& field : transaction.world_fields()) {
       relayed_fields_.merge_field(field);
+      if (staged_fields_) staged_fields_->merge_field(field);
+    }
   }
-  has_unsent_assignment_ |= record.has_session_record();
+  has_unsent_change_ |= record.has_session_record();
   const proto::FromReplica message = make_message(get_fields());
   for (const auto& [id, session] : authority_.get_metadata().sessions) sessions_.send(id, message);
   for (const ConnectionId gateway : gateways_) peers_.send(gateway, message);
@@ -52,17 +53,30 @@ void WorldFieldRelay::handle_applied(const proto::Record& record) {
 
 Instant WorldFieldRelay::poll(Instant now) {
   if (get_fields().is_empty()) return Instant::max();
-  if (!std::exchange(has_unsent_assignment_, false) && now < repeat_time_) return repeat_time_;
-  const proto::WorldDefinition& definition = *authority_.get_metadata().definition;
-  proto::ShardMessage message;
-  *message.mutable_world_fields() = relayed_fields_.to_proto();
-  for (ShardId shard{}; to_number(shard) < get_shard_count(definition);
-       shard = get_successor(shard)) {
-    if (shard != ShardId{definition.shard()}) links_.send(shard, message);
+  if (staged_fields_ && now >= relay_time_) {
+    relayed_fields_ = *std::exchange(staged_fields_, std::nullopt);
+    has_unsent_change_ = true;
   }
-  if (now < repeat_time_) return repeat_time_;
-  relayed_fields_ = get_fields();
-  return repeat_time_ = now + repeat_interval;
+  if (!staged_fields_ && staged_change_count_ != sent_change_count_) {
+    staged_change_count_ = sent_change_count_;
+    staged_fields_ = get_fields();
+    relay_time_ = now + field_relay_delay;
+  }
+  if (std::exchange(has_unsent_change_, false)) {
+    const proto::WorldDefinition& definition = *authority_.get_metadata().definition;
+    for (ShardId shard{}; to_number(shard) < get_shard_count(definition);
+         shard = get_successor(shard)) {
+      if (shard == ShardId{definition.shard()}) continue;
+      transmissions_.add_request(shard, shard);
+      transmissions_.resend_request(shard);
+    }
+  }
+  for (const auto& due : transmissions_.take_due_requests(now)) {
+    proto::ShardMessage message;
+    *message.mutable_world_fields() = relayed_fields_.to_proto();
+    links_.send(due.destination, std::move(message));
+  }
+  return std::min(transmissions_.get_deadline(), staged_fields_ ? relay_time_ : Instant::max());
 }
 
 }  // namespace nimbara::shard

@@ -24,6 +24,7 @@ class WorldFieldRelay {
   // For the fields of another shard.
   void handle_fields(const proto::WorldFields& fields);
   void handle_applied(const proto::Record& record);
+  void restart_destination(ShardId shard) { transmissions_.restart_destination(shard); }
   // Only for a city with several shards.
   [[nodiscard]] Instant poll(Instant now);
 
@@ -40,11 +41,15 @@ class WorldFieldRelay {
   std::set<ConnectionId> gateways_;
   WorldFieldMap proposed_fields_;
   std::uint64_t sent_change_count_ = get_fields().get_change_count();
-  // It gets another shard's assignment at least one repetition late. That shard sends it itself,
+  // It gets another shard's assignment late, through staged_fields_. That shard sends it itself,
   // and a shard that took it from this one would depend on this one's log.
   WorldFieldMap relayed_fields_ = get_fields();
-  bool has_unsent_assignment_ = false;
-  Instant repeat_time_;
+  std::optional<WorldFieldMap> staged_fields_;
+  Instant relay_time_;  // Of staged_fields_.
+  std::uint64_t staged_change_count_ = sent_change_count_;
+  bool has_unsent_change_ = true;
+  // They get no answer, so they continue at the longest timeout.
+  RequestTracker<ShardId> transmissions_ = links_.make_request_tracker<ShardId>();
 };
 
 }  // namespace nimbara::shard

@@ -3,12 +3,6 @@
 #include "protocol/codec/districts.h"
 
 namespace nimbara::shard {
-namespace {
-
-// A link may drop a message, and its receiver may lose its leadership.
-constexpr Duration repeat_interval = 100ms;
-
-}  // namespace
 
 void WorldFieldSequencer::handle_node_request(SessionId session, std::uint64_t request_number) {
   if (!sessions_.is_attached(session)) return;
@@ -26,7 +20,12 @@ void WorldFieldSequencer::handle_reservation(ConnectionId connection, ShardId so
 
 void WorldFieldSequencer::handle_answer(ShardId shard,
                                         const proto::WorldFieldReservation& previous) {
-  if (!round_ || round_->reservation.round() != previous.round()) return;
+  const bool is_other_shard = requests_.remove_request(shard);
+  if (!round_) return;
+  if (round_->reservation.round() != previous.round()) {
+    if (is_other_shard) requests_.add_request(shard, shard);
+    return;
+  }
   round_->saving_shards.insert(shard);
   round_->previous_version = std::max(round_->previous_version, previous.version());
   if (!has_quorum()) return;
@@ -65,15 +64,16 @@ void WorldFieldSequencer::handle_applied(const proto::Record& record) {
 Instant WorldFieldSequencer::poll(Instant now) {
   if (!round_ && !waiting_requests_.empty())
     start_round(std::exchange(waiting_requests_, {}), applied_version_, /*follows_quorum=*/false);
-  if (!round_) return Instant::max();
-  if (now < round_->repeat_time) return round_->repeat_time;
-  proto::ShardMessage message;
-  *message.mutable_world_field_reservation() = round_->reservation;
-  for (std::uint32_t shard = 0; shard < get_shard_count(get_definition()); ++shard) {
-    if (shard != get_definition().shard() && !round_->saving_shards.contains(ShardId{shard}))
-      links_.send(ShardId{shard}, message);
+  for (const auto& due : requests_.take_due_requests(now)) {
+    if (!round_) {
+      requests_.remove_request(due.key);
+      continue;
+    }
+    proto::ShardMessage message;
+    *message.mutable_world_field_reservation() = round_->reservation;
+    links_.send(due.destination, std::move(message));
   }
-  return round_->repeat_time = now + repeat_interval;
+  return requests_.get_deadline();
 }
 
 void WorldFieldSequencer::start_round(Requests requests, std::uint64_t previous_version,
@@ -86,6 +86,9 @@ void WorldFieldSequencer::start_round(Requests requests, std::uint64_t previous_
   reservation.set_round(std::max<std::uint64_t>(environment_.draw_random_number(), 1));
   round_ = Round{std::move(requests), reservation, follows_quorum};
   propose_reservation(reservation);
+  for (std::uint32_t shard = 0; shard < get_shard_count(get_definition()); ++shard) {
+    if (shard != get_definition().shard()) requests_.add_request(ShardId{shard}, ShardId{shard});
+  }
 }
 
 void WorldFieldSequencer::propose_reservation(const proto::WorldFieldReservation& reservation) {

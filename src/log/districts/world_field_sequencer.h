@@ -29,6 +29,7 @@ class WorldFieldSequencer {
   void handle_answer(ShardId shard, const proto::WorldFieldReservation& previous);
   // Call it for every applied record.
   void handle_applied(const proto::Record& record);
+  void restart_destination(ShardId shard) { requests_.restart_destination(shard); }
   [[nodiscard]] Instant poll(Instant now);
 
  private:
@@ -40,7 +41,6 @@ class WorldFieldSequencer {
     bool follows_quorum = false;  // Its version exceeds the answers of a previous round's quorum.
     std::set<ShardId> saving_shards;
     std::uint64_t previous_version = 0;  // The highest of their answers.
-    Instant repeat_time;
   };
   // A reservation of another shard that is proposed and not yet applied.
   struct Proposal {
@@ -62,6 +62,8 @@ class WorldFieldSequencer {
   RecordProposer& proposer_;
   Requests waiting_requests_;  // They arrived after the start of `round_`.
   std::optional<Round> round_;
+  // A shard gets the current round only after it has answered the previous request.
+  RequestTracker<ShardId> requests_ = links_.make_request_tracker<ShardId>();
   std::map<ShardId, Proposal> proposals_;
   std::uint64_t applied_version_ = authority_.get_metadata().world_fields.get_highest_version();
 };

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "authority/apply/authority.h"
+#include "core/request_tracker.h"
 #include "log/peers/leader_clock.h"
 #include "log/peers/peer_table.h"
 #include "log/peers/reachability_monitor.h"
@@ -60,6 +61,13 @@ class ShardLinks {
   // Returns the shards with a new leader or connection; whatever was sent to them may be lost.
   [[nodiscard]] std::set<ShardId> take_leader_changes() {
     return std::exchange(leader_changes_, {});
+  }
+
+  // For one class of requests to other leaders. Call its restart_destination for each of
+  // take_leader_changes; its timeouts cover only what a congested link has dropped.
+  template <typename Key>
+  [[nodiscard]] RequestTracker<Key> make_request_tracker() {
+    return {{.initial_timeout = 1s, .max_timeout = 4s}, environment_.draw_random_number()};
   }
 
   // From now on, drops the messages that `shard` has sent before that many forced recoveries.

@@ -9,8 +9,6 @@
 namespace nimbara::shard {
 namespace {
 
-constexpr Duration request_interval = 100ms;
-
 bool needs_fence_record(const ShardMetadata& metadata, Term term) {
   return has_recovery_between(metadata.lineage.leader_term(), to_number(term));
 }
@@ -30,7 +28,9 @@ FencedLeader::FencedLeader(Environment& environment, const Authority& authority,
       links_(environment, authority, peers, clock) {
   const proto::WorldDefinition& definition = *authority.get_metadata().definition;
   for (std::uint32_t shard = 0; shard < get_shard_count(definition); ++shard) {
-    if (shard != definition.shard()) awaited_shards_.insert(ShardId{shard});
+    if (shard == definition.shard()) continue;
+    awaited_shards_.insert(ShardId{shard});
+    requests_.add_request(ShardId{shard}, ShardId{shard});
   }
   if (!awaited_shards_.empty())
     spdlog::warn("after the forced recovery, this shard is fenced until every shard has answered");
@@ -43,7 +43,7 @@ FencedLeader::FencedLeader(Environment& environment, const Authority& authority,
 }
 
 // LeaderService takes its fences from the state, so no FenceShard may follow FinishReconciliation
-// unapplied. The other shard repeats its request.
+// unapplied. The other shard sends its request again to that service.
 void FencedLeader::handle_request(ConnectionId connection, const std::string& bytes) {
   const std::optional<proto::ShardMessage> request = links_.handle_request(connection, bytes);
   if (!request || !request->has_fence_request() || is_resuming_) return;
@@ -52,9 +52,11 @@ void FencedLeader::handle_request(ConnectionId connection, const std::string& by
 
 void FencedLeader::handle_link_message(ConnectionId connection, std::string_view bytes) {
   const std::optional<proto::ShardMessage> answer = links_.handle_answer(connection, bytes);
+  for (const ShardId shard : links_.take_leader_changes()) requests_.restart_destination(shard);
   if (!answer || !answer->has_dependencies()) return;
   const ShardId source{answer->source_shard()};
   if (awaited_shards_.erase(source) == 0) return;
+  requests_.remove_request(source);
   for (const std::string& gap :
        list_cut_gaps(authority_.get_metadata(), source, answer->dependencies())) {
     spdlog::error("this shard stays fenced: {}; see `nimbara status`", gap);
@@ -68,13 +70,15 @@ void FencedLeader::handle_link_message(ConnectionId connection, std::string_view
   proposer_.propose(std::move(record));
 }
 
+void FencedLeader::handle_applied() {
+  proposer_.handle_applied();
+  responder_.handle_applied();
+}
+
 Instant FencedLeader::poll() {
-  const Instant now = environment_.get_time();
-  if (now >= next_request_time_) {
-    next_request_time_ = now + request_interval;
-    send_requests();
-  }
-  return std::min(next_request_time_, links_.poll());
+  if (needs_fence_record(authority_.get_metadata(), term_)) return links_.poll();
+  send_due_requests();
+  return std::min(requests_.get_deadline(), links_.poll());
 }
 
 proto::Status::RecoveryFence FencedLeader::describe_fence() const {
@@ -84,14 +88,13 @@ proto::Status::RecoveryFence FencedLeader::describe_fence() const {
   return fence;
 }
 
-void FencedLeader::send_requests() {
-  const ShardMetadata& metadata = authority_.get_metadata();
-  if (needs_fence_record(metadata, term_)) return;
-  const std::vector<std::uint64_t>& ids = metadata.transfers.recovery_ids;
+void FencedLeader::send_due_requests() {
+  const std::vector<std::uint64_t>& ids = authority_.get_metadata().transfers.recovery_ids;
   proto::ShardMessage message;
   message.mutable_fence_request()->mutable_recovery_ids()->Assign(ids.begin(), ids.end());
   message.mutable_fence_request()->set_term(to_number(term_));
-  for (const ShardId shard : awaited_shards_) links_.send(shard, message);
+  for (const auto& due : requests_.take_due_requests(environment_.get_time()))
+    links_.send(due.destination, message);
 }
 
 }  // namespace nimbara::shard

@@ -19,14 +19,14 @@ class FencedLeader {
   void handle_request(ConnectionId connection, const std::string& bytes);
   // For a connection that get_links owns.
   void handle_link_message(ConnectionId connection, std::string_view bytes);
-  void handle_applied() { proposer_.handle_applied(); }
+  void handle_applied();
   [[nodiscard]] Instant poll();
 
   [[nodiscard]] ShardLinks& get_links() { return links_; }
   [[nodiscard]] proto::Status::RecoveryFence describe_fence() const;
 
  private:
-  void send_requests();
+  void send_due_requests();
 
   Environment& environment_;
   const Authority& authority_;
@@ -37,7 +37,7 @@ class FencedLeader {
   std::set<ShardId> awaited_shards_;
   std::set<std::string> gaps_;
   bool is_resuming_ = false;  // FinishReconciliation is proposed.
-  Instant next_request_time_;
+  RequestTracker<ShardId> requests_ = links_.make_request_tracker<ShardId>();
 };
 
 }  // namespace nimbara::shard

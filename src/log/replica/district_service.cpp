@@ -84,7 +84,11 @@ void DistrictService::handle_link_message(ConnectionId connection, std::string_v
     outbox_.restart_destination(shard);
     relay_.restart_destination(shard);
     queries_.restart_destination(shard);
-    if (shard == directory_shard) pool_.schedule_report();
+    pool_.restart_destination(shard);
+    barriers_.restart_destination(shard);
+    sequencer_.restart_destination(shard);
+    world_fields_.restart_destination(shard);
+    definitions_.get_chunk_copier().restart_destination(shard);
   }
   if (!answer) return;
   outbox_.handle_contact(ShardId{answer->source_shard()});
@@ -140,6 +144,7 @@ void DistrictService::subscribe_components(RecordSubscribers& subscribers) {
                                                   environment_.get_time());
                           });
   subscribers.subscribe(after_grants, character_reporter_);
+  subscribers.subscribe(after_grants, fences_, {Record::kFenceShard});
   subscribers.subscribe(after_grants, targets_);
 }
 
