@@ -81,3 +81,8 @@ ended without a check after it had collected 15 GB.
 | **Each server writes its stages, with their slots, and its own counters to its timing file** | Chosen. The same code serves one machine and a rehearsal, a killed process keeps its figures, and packets are per process, from `TCP_INFO`. |
 
 A stall's cause is the stage of any server that overlaps it most. The files don't name a player's gateway and node, so that can be a coincidence.
+
+## Is release 0.6.0 slower than 41d40fe2?
+
+**Question.** 41d40fe2 had 120 to 159 ms on 19 cores, and 0.6.0 had 219 ms on 29, but on other machines. Is that a regression? One machine
+can't carry 10,000 players and their bots, so both run on the same separate machines, in that order, with seeds 9201 and 9202.
