@@ -86,3 +86,46 @@ A stall's cause is the stage of any server that overlaps it most. The files don'
 
 **Question.** 41d40fe2 had 120 to 159 ms on 19 cores, and 0.6.0 had 219 ms on 29, but on other machines. Is that a regression? One machine
 can't carry 10,000 players and their bots, so both run on the same separate machines, in that order, with seeds 9201 and 9202.
+
+**No for the latency, as far as one run each can show; yes for the logins.** The load lasted 40 s, on 3×8, 12×8 and 6×4 vCPUs, with 25 load
+machines. 0.6.0's servers were those of f9ab50df, which adds only the timing lines. Both runs fail, and lost no transaction.
+
+| | 41d40fe2 | 0.6.0 |
+|---|---|---|
+| Observer p99 of the worst class; the moves' median, ms | 257; 71 | 139; 75 |
+| Login p99, s | 4.9 | 10.4 |
+| View completeness; lowest clock rate | 0.9958; 0.992 | 0.9955; 0.993 |
+| Longest stall, ms | 1,766 | 410 |
+| Gateway switches during the load | 3,541 | 6,178 |
+| Servers' cores | Not measured | 21.8 |
+| Bots' lag p99, ms | 16.4 | 3.0 |
+
+So each commit has had both about 130 ms and over 200, and the machines decide which. The older one's bots lagged more here. 0.6.0's run
+is **2.3 times the limit**, and is the reference for the changes below:
+
+| Phase, ms | Limit | Median | p99 |
+|---|---|---|---|
+| An action, from its client to its node | 3 | 12.9 | 45.1 |
+| `step`, of which the node's own part is `node_step` | 1.5 | 4.3; 1.9 | 15.1; 8.3 |
+| `commit`, of which the disk takes `disk_write` | 3 | 7.7; 0.3 | 20.3; 1.9 |
+| `frame_wait` | 0 | 10.1 | 21.2 |
+| `frame_round` | 2.3 | 5.5 | 32.5 |
+| A frame, from its gateway to its client | 1 | 4.4 | 18.6 |
+
+| Finished, ms after the slot's start: median slot; p99 | Half | 90% | The last |
+|---|---|---|---|
+| Nodes | 2.9; 4.8 | 5.5; 11.2 | 6.3; 21.9 |
+| The leader | | | 18.8; 37.4 |
+| Gateways | 32.0; 47.4 | 45.2; 72.5 | 58.3; 120 |
+
+| Role | vCPUs | Cores: user; kernel; waiting for a CPU | Disk | Idle; stolen | Busiest thread | Packets sent per second |
+|---|---|---|---|---|---|---|
+| Gateways | 96 | 12.4; 4.7; 5.3 | | 51%; 12% | 0.51 | 314,000 |
+| Leader | 8 | 0.94; 0.41; 0.18 | 16% | 61%; 4% | Apply 0.56, feed 0.35, relay 0.20 | 23,300 |
+| Followers | 16 | 0.78; 0.32; 0.01 | 15% | 87%; 3% | 0.41 | 1,500 |
+| Nodes | 24 | 1.9; 0.35; 0.09 | | 77%; 8% | 0.30 | 6,100 |
+
+The leader sent the gateways 28,100 feed updates per second, and got 9,700 input messages, 1,700 probes and subscriptions, 2,700 records and 920
+target requests. **The gateways are the tail:** the last one finishes 26 ms after the median one. Two of the plaza's, with 73 and 83 MB/s, were last
+in 38% of the slots, and two with 22 and 28% steal in 37%. Before them, the leader needs 12 ms after the last node's step, nearly all of it in apply, whose
+profile is flat: no function has over 4% of that thread.
