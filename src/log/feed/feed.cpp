@@ -35,7 +35,9 @@ Feed::Feed(Environment& environment, FeedLink::Mailboxes& mailboxes, FeedStart s
       position_(start.position),
       history_(std::move(start.history)),
       map_(std::move(start.map)),
-      events_(environment, start.event_clock, std::move(start.event_windows)) {}
+      events_(environment, start.event_clock, std::move(start.event_windows)) {
+  sealed_roots_.apply_changes(start.sealed_roots);
+}
 
 void Feed::handle_event(FeedProgress progress) {
   NIMBARA_CHECK(progress.position.index >= position_.index, "index {} has followed index {}",
@@ -48,6 +50,7 @@ void Feed::handle_event(FeedProgress progress) {
     if (placement) fine_holders_.emplace(id, *placement);
   }
   if (!progress.entry) return;
+  sealed_roots_.apply_changes(progress.sealed_roots);
   const FeedEntry& entry = *progress.entry;
   if (entry.header.has_map()) map_ = entry.header.map();
   if (!subscribers_.empty()) {
@@ -357,11 +360,8 @@ void Feed::add_upserts(Subscriber& subscriber,
 // A sealed root has only its public sections, whatever the subscriber's holder topics.
 void Feed::add_sealed_roots(Subscriber& subscriber, const TopicSet& topics) {
   FeedSnapshot snapshot;
-  for (const auto& root : subscriber.copies.get_copy().find_context()->sealed_roots) {
+  for (const auto& root : sealed_roots_.collect_roots(topics)) {
     const TopicList cells = collect_cell_topics(get_placement(root->object));
-    if (std::ranges::none_of(cells, [&](const Topic& cell) { return topics.contains(cell); })) {
-      continue;
-    }
     snapshot.add_object(root->object, TopicSet(cells.begin(), cells.end()));
     subscriber.update.add_number(Update::kRemovalsFieldNumber, to_number(root->object.id));
     subscriber.update.add_bytes(Update::kDeparturesFieldNumber,

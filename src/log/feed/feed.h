@@ -102,6 +102,7 @@ class Feed {
   proto::PartitionMap map_;
   EventWindowSet events_;
   std::map<ObjectId, Placement> fine_holders_;  // As FeedProgress::fine_holders has set them.
+  SealedRootIndex sealed_roots_;
   FeedRouter router_;
   ObjectEncoder encoder_;
   std::map<ConnectionId, Subscriber> subscribers_;

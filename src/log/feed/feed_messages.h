@@ -27,6 +27,7 @@ struct FeedStart {
   proto::PartitionMap map;
   EventClock event_clock;
   EventWindows event_windows;
+  SealedRootChanges sealed_roots;
 };
 
 // The followed roots that have only LAYER_FINE, or with an absent placement, no longer are such.
@@ -39,6 +40,7 @@ struct FeedProgress {
   std::shared_ptr<const FeedEntry> entry;  // Null unless a record was applied.
   // The steps of those roots; `entry` has them only in slices.
   PoseList holder_steps;
+  SealedRootChanges sealed_roots;
 };
 
 // Subscribers get an update in each slot only while the apply thread runs.
@@ -46,7 +48,6 @@ struct SlotEnd {};
 
 // What a snapshot needs besides the members of its topics.
 struct SnapshotContext {
-  SealedRootList sealed_roots;
   proto::ImportedGroups imported_groups;
   std::shared_ptr<const proto::WorldDefinition> definition;
 };

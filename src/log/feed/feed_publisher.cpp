@@ -56,7 +56,7 @@ void FeedPublisher::handle_applied(const proto::Record& record, const ApplyResul
                        change.object ? get_placement(*change.object) : Placement{});
   }
   if (service_) {
-    publish_entry(entry);
+    publish_entry(entry, service_->sealed_roots.handle_applied(record, result));
   } else {
     std::ignore = events_.take_update();
   }
@@ -83,7 +83,7 @@ void FeedPublisher::receive_stage_messages() {
 Instant FeedPublisher::poll(Instant now) {
   wakeup_deadline_.reset();
   if (!service_) return Instant::max();
-  auto& [followed_roots, copier, slot_end_time] = *service_;
+  auto& [followed_roots, copier, sealed_roots, slot_end_time] = *service_;
   publish_other_changes();
   if (now >= slot_end_time) {
     const Duration step = coordinator::get_step_duration(authority_.get_metadata());
@@ -100,11 +100,12 @@ Instant FeedPublisher::poll(Instant now) {
 
 void FeedPublisher::start_serving() {
   link_.start_serving();
-  service_.emplace(FollowedRoots(authority_.get_store()), TopicCopier(authority_, index_));
+  service_.emplace(FollowedRoots(authority_.get_store()), TopicCopier(authority_, index_),
+                   SealedRootTracker(authority_));
   published_index_ = authority_.get_metadata().index;
-  link_.send_message(std::make_unique<FeedStart>(
-      FeedStart{get_position(), history_, authority_.get_metadata().map,
-                events_.take_update().clock, events_.get_window_set().get_windows()}));
+  link_.send_message(std::make_unique<FeedStart>(FeedStart{
+      get_position(), history_, authority_.get_metadata().map, events_.take_update().clock,
+      events_.get_window_set().get_windows(), service_->sealed_roots.load_roots()}));
 }
 
 void FeedPublisher::stop_serving() {
@@ -154,10 +155,12 @@ FeedPosition FeedPublisher::get_position() const {
           to_number(metadata.index) - metadata.lineage.last_record().index()};
 }
 
-void FeedPublisher::publish_entry(const std::shared_ptr<const FeedEntry>& entry) {
+void FeedPublisher::publish_entry(const std::shared_ptr<const FeedEntry>& entry,
+                                  SealedRootChanges sealed_roots) {
   PoseList holder_steps = get_service().followed_roots.collect_steps(*entry);
   FeedProgress progress = take_progress();
   progress.entry = entry;
+  progress.sealed_roots = std::move(sealed_roots);
   progress.holder_steps = std::move(holder_steps);
   const std::size_t byte_count = estimate_byte_count(progress);
   link_.send_message(std::move(progress), byte_count);

@@ -42,12 +42,13 @@ class FeedPublisher {
   struct Service {
     FollowedRoots followed_roots;
     TopicCopier copier;
+    SealedRootTracker sealed_roots;
     Instant slot_end_time;
   };
 
   [[nodiscard]] Service& get_service();
   [[nodiscard]] FeedPosition get_position() const;
-  void publish_entry(const std::shared_ptr<const FeedEntry>& entry);
+  void publish_entry(const std::shared_ptr<const FeedEntry>& entry, SealedRootChanges sealed_roots);
   // Publishes what has changed without a record.
   void publish_other_changes();
   [[nodiscard]] FeedProgress take_progress();

@@ -97,8 +97,7 @@ TopicContents TopicCopier::copy_part(Job& job) {
   unconfirmed_object_count_ += contents.objects.size();
   if (job.topics.empty()) {
     const ShardMetadata& metadata = authority_.get_metadata();
-    contents.context = {sealed_roots_.collect_roots(authority_),
-                        list_imported_groups(metadata.transfers), metadata.definition};
+    contents.context = {list_imported_groups(metadata.transfers), metadata.definition};
   }
   return contents;
 }

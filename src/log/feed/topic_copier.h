@@ -49,7 +49,6 @@ class TopicCopier {
   const Authority& authority_;
   const TopicIndex& index_;
   std::deque<Job> jobs_;  // At most one for each connection.
-  SealedRootCache sealed_roots_;
   ResetPacer pacer_;
   std::size_t unconfirmed_object_count_ = 0;
 };
