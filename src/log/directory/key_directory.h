@@ -9,7 +9,7 @@
 
 namespace nimbara::shard {
 
-// Requesters repeat a request until it is answered. No request changes the directory.
+// A leader keeps a request until it can answer. No request changes the directory.
 class KeyDirectory {
  public:
   struct Requester {
@@ -25,11 +25,24 @@ class KeyDirectory {
   void handle_request(const Requester& requester, const proto::KeyRequest& request);
   // A node saves the outcome of a claim, so it gets it only after an ObserveShard is applied.
   void handle_answer(const proto::KeyAnswer& answer);
+  // Call it for every applied record.
   void handle_applied(const proto::Record& record);
+  // Resends the relayed requests if `shard` is shard 0, whose leader or connection is new.
+  void restart_destination(ShardId shard);
 
  private:
   using RequestKey = std::pair<std::string, std::uint64_t>;  // KeyRequest.key and claim.
 
+  struct WaitingRequest {
+    std::set<Requester> requesters;
+    std::int64_t expiry_world_time_us = 0;
+  };
+
+  [[nodiscard]] bool is_directory() const;
+  void keep_request(const Requester& requester, const RequestKey& request);
+  void send_request(const RequestKey& request);
+  [[nodiscard]] bool is_decided(std::uint64_t claim);
+  void answer_decided_claims();
   [[nodiscard]] bool is_contested(std::uint64_t claim);
   [[nodiscard]] bool is_observed(const proto::KeyAnswer& answer) const;
   void relay_answer(const proto::KeyAnswer& answer);
@@ -39,7 +52,10 @@ class KeyDirectory {
   PeerTable& peers_;
   ShardLinks& links_;
   RecordProposer& proposer_;
-  std::map<RequestKey, std::set<Requester>> requesters_;
+  // At shard 0 they wait for their claim's decision, and elsewhere for the answer of shard 0.
+  std::map<RequestKey, WaitingRequest> waiting_requests_;
+  std::size_t open_claim_count_ = 0;  // After the latest record.
+  std::int64_t expiry_check_world_time_us_ = 0;
   std::map<RequestKey, proto::KeyAnswer> unobserved_answers_;
   LogIndex proposed_index_{};                // The index of the latest ObserveShard.
   HashSet<std::uint64_t> contested_claims_;  // An index of TransferState::contested_key_claims.

@@ -83,6 +83,7 @@ void DistrictService::handle_link_message(ConnectionId connection, std::string_v
   for (const ShardId shard : links_.take_leader_changes()) {
     outbox_.restart_destination(shard);
     relay_.restart_destination(shard);
+    keys_.restart_destination(shard);
     queries_.restart_destination(shard);
     pool_.restart_destination(shard);
     barriers_.restart_destination(shard);
@@ -137,7 +138,7 @@ void DistrictService::subscribe_components(RecordSubscribers& subscribers) {
   subscribers.subscribe(after_grants, barriers_, {Record::kReadBarrier});
   subscribers.subscribe(after_grants, imports_, {Record::kImportEntries});
   subscribers.subscribe(after_grants, definitions_);
-  subscribers.subscribe(after_grants, keys_, {Record::kObserveShard});
+  subscribers.subscribe(after_grants, keys_);
   subscribers.add_handler(after_grants, {Record::kChangePlayerSlots},
                           [this](const Record& record, const ApplyResult& /*result*/) {
                             slots_.handle_applied(record.change_player_slots(),

@@ -9,7 +9,6 @@ namespace nimbara::simulation {
 namespace {
 
 constexpr Duration min_round_interval = 10ms;
-constexpr Duration request_timeout = 1s;
 // A search keeps using its round while it waits for the feeds, although later ones follow.
 constexpr Duration round_retention = 5s;
 
@@ -49,6 +48,7 @@ std::optional<Instant> ChangedLoanTracker::request_restore_time(Instant save_tim
 void ChangedLoanTracker::handle_page(ShardId shard, const proto::ShardPage& page, Instant now) {
   if (!is_in_flight_ || page.request_number() != request_number_ || !page.is_ready()) return;
   pages_.at(to_number(shard)) = page;
+  requests_.remove_request(shard);
   if (!std::ranges::all_of(pages_, &proto::ShardPage::is_ready)) return;
   if (!covers_all_transfers(pages_, earlier_indexes_)) return start_round(now);
   is_in_flight_ = false;
@@ -57,7 +57,7 @@ void ChangedLoanTracker::handle_page(ShardId shard, const proto::ShardPage& page
 
 void ChangedLoanTracker::request_round(Instant now) {
   if (is_in_flight_) {
-    if (now >= send_time_ + request_timeout) request_missing_pages(now);
+    if (now >= requests_.get_deadline()) send_due_requests(now);
   } else if (now >= request_time_ + min_round_interval) {
     // A forced recovery may have lowered the indexes since.
     for (proto::ShardPage& page : pages_) page.Clear();
@@ -72,19 +72,18 @@ void ChangedLoanTracker::start_round(Instant now) {
   earlier_indexes_.clear();
   for (proto::ShardPage& page : pages_)
     earlier_indexes_.push_back(std::exchange(page, {}).log_index());
-  request_missing_pages(now);
+  for (ShardId shard{}; to_number(shard) < pages_.size(); shard = get_successor(shard))
+    requests_.add_request(shard, shard);
+  send_due_requests(now);
 }
 
-void ChangedLoanTracker::request_missing_pages(Instant now) {
-  send_time_ = now;
+void ChangedLoanTracker::send_due_requests(Instant now) {
   proto::IndexRequest request;
   request.set_request_number(request_number_);
   *request.mutable_query() = make_query();
   proto::ToReplica message;
   message.set_index_request(request.SerializeAsString());
-  for (std::uint32_t shard = 0; shard < pages_.size(); ++shard) {
-    if (!pages_[shard].is_ready()) send_(ShardId{shard}, message);
-  }
+  for (const auto& due_request : requests_.take_due_requests(now)) send_(due_request.key, message);
 }
 
 void ChangedLoanTracker::record_page(const proto::IndexPage& page, Instant now) {

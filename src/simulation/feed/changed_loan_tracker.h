@@ -8,7 +8,7 @@
 #include <map>
 #include <optional>
 
-#include "core/time.h"
+#include "core/request_tracker.h"
 #include "objects/object.h"
 #include "protocol/index.pb.h"
 #include "protocol/peer.pb.h"
@@ -30,8 +30,7 @@ class ChangedLoanTracker {
   [[nodiscard]] std::optional<Instant> request_restore_time(Instant save_time, const Filter& filter,
                                                             Instant now);
   void handle_page(ShardId shard, const proto::ShardPage& page, Instant now);
-  // A request may be lost.
-  void handle_leader_change() { send_time_ = Instant::min(); }
+  void handle_leader_change(ShardId shard) { requests_.restart_destination(shard); }
 
  private:
   struct Round {
@@ -47,7 +46,7 @@ class ChangedLoanTracker {
   // Starts a round, or repeats the overdue requests of the one in flight.
   void request_round(Instant now);
   void start_round(Instant now);
-  void request_missing_pages(Instant now);
+  void send_due_requests(Instant now);
   void record_page(const proto::IndexPage& page, Instant now);
 
   Sender send_;
@@ -55,7 +54,8 @@ class ChangedLoanTracker {
   // These are of the latest round.
   std::uint64_t request_number_ = 0;
   Instant request_time_ = Instant::min();
-  Instant send_time_ = Instant::min();
+  RequestTracker<ShardId> requests_{{.credit_count = 1, .initial_timeout = 1s, .max_timeout = 2s},
+                                    /*jitter_seed=*/1};
   std::vector<proto::ShardPage> pages_;         // By shard.
   std::vector<std::uint64_t> earlier_indexes_;  // As in covers_all_transfers.
 

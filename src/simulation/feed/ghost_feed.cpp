@@ -151,7 +151,7 @@ void GhostFeed::handle_message(ConnectionId connection, std::string_view bytes) 
   if (has_leader_changed || message) neighbour->silence_duration = {};
   if (has_leader_changed) {
     neighbour->feed.get_subscription().resubscribe();
-    changed_loans_.handle_leader_change();
+    changed_loans_.handle_leader_change(neighbour->shard);
   }
   if (proto::IndexReply reply;
       message && message->has_index_reply() && reply.ParseFromString(message->index_reply()))

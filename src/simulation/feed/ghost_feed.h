@@ -55,7 +55,7 @@ class GhostFeed final : private MirrorObserver, private MergedStore::Listener {
   // For the link to the node's own shard.
   void resubscribe() {
     own_feed_.get_subscription().resubscribe();
-    changed_loans_.handle_leader_change();
+    changed_loans_.handle_leader_change(own_shard_);
   }
   void handle_loan_page(const proto::ShardPage& page) {
     changed_loans_.handle_page(own_shard_, page, environment_.get_time());

@@ -29,7 +29,8 @@ Progress ClaimSource::run_next_handler(const RootScriptState& state) {
 }
 
 void ClaimSource::start_step(Slot /*slot*/) {
-  for (const ObjectId id : writer_.get_key_claims().poll_claims(context_.outbox))
+  for (const ObjectId id :
+       writer_.get_key_claims().poll_claims(context_.outbox, context_.environment.get_time()))
     due_ids_.insert(id);
 }
 

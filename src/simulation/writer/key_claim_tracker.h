@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "core/request_tracker.h"
 #include "objects/object_store.h"
 #include "simulation/writer/outbox.h"
 
@@ -24,16 +25,16 @@ class KeyClaimTracker {
     int absent_poll_count = 0;       // Since the store last had the claimant.
   };
 
-  explicit KeyClaimTracker(const ObjectStore& store) : store_(store) {}
+  KeyClaimTracker(const ObjectStore& store, std::uint64_t jitter_seed);
 
   // Call it for each adopted or changed object.
   void track_object(const Object& object);
   // Call it once per step. Returns roots for which find_claim has an outcome.
-  [[nodiscard]] std::vector<ObjectId> poll_claims(Outbox& outbox);
+  [[nodiscard]] std::vector<ObjectId> poll_claims(Outbox& outbox, Instant now);
   // Returns the root of the claimant, if the reply is the outcome of a tracked claim.
   [[nodiscard]] std::optional<ObjectId> handle_reply(const proto::KeyReply& reply);
   // Call it after the transaction that has finished the claim, whose object may become dormant.
-  void erase_claim(std::uint64_t id) { claims_.erase(id); }
+  void erase_claim(std::uint64_t id);
   // Returns the oldest claim of `root` or of one of its contents, preferring one with an outcome.
   [[nodiscard]] std::optional<Claim> find_claim(ObjectId root) const;
   // Returns those that track_object has found since the last call.
@@ -42,8 +43,12 @@ class KeyClaimTracker {
   }
 
  private:
+  void send_requests(Outbox& outbox, Instant now);
+
   const ObjectStore& store_;
-  std::map<std::uint64_t, Claim> claims_;  // By KeyClaim.id.
+  std::map<std::uint64_t, Claim> claims_;   // By KeyClaim.id.
+  RequestTracker<std::uint64_t> requests_;  // For the claims without an outcome.
+  std::uint64_t attachment_count_ = 0;      // That of the outbox, at the latest poll.
   std::uint64_t last_polled_id_ = 0;
   std::set<ObjectId> kept_call_item_ids_;
 };

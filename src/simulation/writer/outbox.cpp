@@ -12,6 +12,7 @@ constexpr int max_returned_input_count = 16'384;
 
 void Outbox::resume(Sequence saved_sequence) {
   is_attached_ = true;
+  ++attachment_count_;
   handle_saved(saved_sequence);
   for (const UnsavedRecord& record : unsaved_records_) link_.send_serialized(record.message);
 }

@@ -26,6 +26,8 @@ class Outbox {
   // Like handle_saved, but keeps the marks of mark_consumed. So it may overtake a repeated Message.
   void raise_saved_sequence(Sequence sequence);
   [[nodiscard]] bool is_attached() const { return is_attached_; }
+  // Rises with each resume. The requests that were sent before it may be lost.
+  [[nodiscard]] std::uint64_t get_attachment_count() const { return attachment_count_; }
   [[nodiscard]] Sequence get_saved_sequence() const { return saved_sequence_; }
   [[nodiscard]] Sequence get_last_sequence() const { return last_sequence_; }
 
@@ -58,6 +60,7 @@ class Outbox {
   LogLink& link_;
   SessionId session_;
   bool is_attached_ = false;
+  std::uint64_t attachment_count_ = 0;
   Sequence last_sequence_{};
   Sequence saved_sequence_{};
   std::deque<UnsavedRecord> unsaved_records_;

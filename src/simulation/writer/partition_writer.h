@@ -161,7 +161,7 @@ class PartitionWriter {
   ObjectStore store_;
   game::ObstacleMap obstacles_{context_.terrain, context_.saved_doors, store_,
                                std::bind_front(&PartitionWriter::load_doors, this)};
-  KeyClaimTracker key_claims_{store_};
+  KeyClaimTracker key_claims_{store_, to_number(context_.session)};
   PoseHistory pose_history_{context_, store_};
   Tick highest_tick_{};
   Tick early_tick_{};  // The tick of the latest BATCH_EARLY_STEP. The next batch may share it.
