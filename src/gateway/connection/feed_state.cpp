@@ -10,9 +10,9 @@ bool FeedState::apply_update(ShardFeed& feed, const proto::FeedUpdate& update, I
   return true;
 }
 
-void FeedState::send_trail_request(const std::optional<TrailStore::OutgoingRequest>& request) {
-  if (request && links.has_shard(request->shard)) {
-    links.open_feed(request->shard).link.send(request->message);
+void FeedState::send_trail_requests(Instant now) {
+  for (const TrailStore::OutgoingRequest& request : trails.take_due_requests(now)) {
+    if (links.has_shard(request.shard)) links.open_feed(request.shard).link.send(request.message);
   }
 }
 

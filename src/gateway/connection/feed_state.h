@@ -1,8 +1,6 @@
 // The links to the shards, and everything that their feeds have reported.
 #pragma once
 
-#include <optional>
-
 #include "gateway/mirror/event_store.h"
 #include "gateway/mirror/mirrored_world.h"
 #include "gateway/mirror/trail_store.h"
@@ -18,7 +16,7 @@ struct FeedState {
 
   // Returns whether the mirror has accepted `update`.
   [[nodiscard]] bool apply_update(ShardFeed& feed, const proto::FeedUpdate& update, Instant now);
-  void send_trail_request(const std::optional<TrailStore::OutgoingRequest>& request);
+  void send_trail_requests(Instant now);
   // Call it in each poll.
   void check_probes(Instant now);
   // Redials silent leaders, and drops idle links together with their state.

@@ -11,7 +11,8 @@ InputForwarder::InputForwarder(GatewayContext& context, const PlayerChannel& cha
              context.shared_limits.action_quotas.acquire_quota(claims.account, claims.is_privileged,
                                                                context.options.limits,
                                                                context.environment.get_time()),
-             context.environment.get_time()) {}
+             context.environment.get_time()),
+      requests_(input_request_policy, context.environment.get_time().time_since_epoch().count()) {}
 
 InputWriter InputForwarder::make_input_writer(std::uint64_t login_epoch) {
   return {*context_.feeds.links.get_feeds().at(lookup_.get_shard()).input_message.mutable_inputs(),
@@ -29,7 +30,7 @@ void InputForwarder::forward_inputs(const Object& character, std::uint64_t login
     mark_resumed();
   if (!is_client_live(now)) return;
   const InputWriter writer = make_input_writer(login_epoch);
-  queue_.set_resend_interval(timing.input_resend_interval);
+  queue_.set_move_interval(timing.input_resend_interval);
   queue_.forward_inputs(character, now, writer);
   resend_check_time_ = now + timing.resend_check_interval;
   // The excuse at the start of an interruption arrives together with the moves that it delays.
@@ -46,14 +47,16 @@ void InputForwarder::forward_inputs(const Object& character, std::uint64_t login
   }
 }
 
-bool InputForwarder::try_send_request(Instant now) {
-  if (now < request_time_ || !is_client_live(now)) return false;
-  request_time_ = now + context_.feeds.links.get_timing().input_resend_interval;
-  return true;
+bool InputForwarder::try_send_request(RequestType type, std::uint64_t login_epoch, Instant now) {
+  if (!is_client_live(now)) return false;
+  const RequestKey key{type, login_epoch};
+  if (key != request_key_) requests_.remove_request(std::exchange(request_key_, key));
+  requests_.add_request(key);
+  return !requests_.take_due_requests(now).empty();
 }
 
 void InputForwarder::expire_requests() {
-  request_time_ = Instant::min();
+  requests_.restart_destination();
   resend_check_time_ = Instant::min();
   keep_alive_time_ = Instant::min();  // A leader keeps an imported character until its first input.
   queue_.expire_inputs();

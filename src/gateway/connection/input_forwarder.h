@@ -21,19 +21,24 @@ class InputForwarder {
 
   [[nodiscard]] InputWriter make_input_writer(std::uint64_t login_epoch);
   void forward_inputs(const Object& character, std::uint64_t login_epoch, Instant now);
-  // Returns whether the caller must send its login or logout request now.
-  [[nodiscard]] bool try_send_request(Instant now);
+  enum class RequestType : std::uint8_t { user_copy, trial_login, login, logout };
+  // Returns whether the caller must send this request for the character at `login_epoch` now. It
+  // replaces any other.
+  [[nodiscard]] bool try_send_request(RequestType type, std::uint64_t login_epoch, Instant now);
   // Makes everything due again, since it may be lost.
   void expire_requests();
 
  private:
+  using RequestKey = std::pair<RequestType, std::uint64_t>;
+
   [[nodiscard]] bool is_client_live(Instant now) const;
 
   GatewayContext& context_;
   const PlayerChannel& channel_;
   const CharacterLookup& lookup_;
   InputQueue queue_;
-  Instant request_time_ = Instant::min();
+  RequestKey request_key_;  // The only one that requests_ may have.
+  RequestTracker<RequestKey> requests_;
   Instant keep_alive_time_ = Instant::min();
   Instant stall_time_ = Instant::max();       // A later call of forward_inputs is overdue.
   Instant excuse_end_time_ = Instant::min();  // A report before it follows an interruption.

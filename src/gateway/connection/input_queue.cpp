@@ -22,7 +22,8 @@ InputQueue::InputQueue(const GatewayLimits& limits, bool is_privileged,
       rate_factor_(is_privileged ? limits.privileged_rate_factor : 1),
       move_limiter_(limits.moves_per_second * rate_factor_, limits.moves_per_second * rate_factor_,
                     now),
-      quota_(std::move(quota)) {}
+      quota_(std::move(quota)),
+      action_requests_(input_request_policy, now.time_since_epoch().count()) {}
 
 std::uint64_t InputQueue::get_max_pending_action_count() const {
   return static_cast<std::uint64_t>(max_pending_action_count * rate_factor_);
@@ -47,7 +48,7 @@ std::optional<std::string> InputQueue::add_move(const proto::ToGateway::Move& mo
   move_.set_jump_sequence(std::min(move.jump_sequence(), move.sequence()));
   // Later moves repeat it, because one of them may supersede this one before it is saved.
   if (move.has_posture()) *move_.mutable_posture() = to_proto(from_proto(move.posture()));
-  move_delivery_ = {};
+  move_repetition_time_.reset();
   return std::nullopt;
 }
 
@@ -83,15 +84,20 @@ void InputQueue::forward_inputs(const Object& character, Instant now, const Inpu
   const std::uint64_t applied_sequence = character.data->input().last_action_sequence();
   max_applied_sequence_ = std::max(max_applied_sequence_, applied_sequence);
   actions_.erase(actions_.begin(), actions_.upper_bound(applied_sequence));
+  if (actions_.empty()) return;
+  check_oldest_action(actions_.begin()->first, now);
   std::uint64_t expected_sequence = applied_sequence + 1;
   const std::scoped_lock lock(quota_->mutex);
   for (auto& [sequence, pending] : actions_) {
     if (sequence != expected_sequence++) break;  // An action after a gap can't apply.
-    if (!pending.delivery.send_time)
+    if (pending.state == ActionState::sent) continue;
+    if (pending.state == ActionState::awaiting_quota) {
       pending.is_rate_limited = !quota_->action_limiter.has_capacity(now);
-    RateLimiter& limiter =
-        pending.is_rate_limited ? quota_->refusal_limiter : quota_->action_limiter;
-    if (!try_send(pending.delivery, limiter, now)) continue;
+      RateLimiter& limiter =
+          pending.is_rate_limited ? quota_->refusal_limiter : quota_->action_limiter;
+      if (!limiter.try_consume_unit(now)) continue;
+    }
+    pending.state = ActionState::sent;
     proto::Input::Action& action = *writer.add_input().mutable_action();
     action.set_sequence(sequence);
     action.set_acknowledged_sequence(std::min(acknowledged_sequence_, applied_sequence));
@@ -101,13 +107,25 @@ void InputQueue::forward_inputs(const Object& character, Instant now, const Inpu
   }
 }
 
-// Only the first transmission counts against the rate limit.
-bool InputQueue::try_send(Delivery& delivery, RateLimiter& limiter, Instant now) const {
-  const bool is_due = delivery.send_time ? delivery.expiry_count != expiry_count_ ||
-                                               now - *delivery.send_time >= resend_interval_
-                                         : limiter.try_consume_unit(now);
-  if (is_due) delivery = {now, expiry_count_};
-  return is_due;
+void InputQueue::expire_inputs() {
+  if (move_repetition_time_) move_repetition_time_ = Instant::min();
+  action_requests_.restart_destination();
+  expire_actions();
+}
+
+void InputQueue::check_oldest_action(std::uint64_t sequence, Instant now) {
+  if (sequence != oldest_sequence_)
+    action_requests_.remove_request(std::exchange(oldest_sequence_, sequence));
+  action_requests_.add_request(sequence);
+  for (const auto& request : action_requests_.take_due_requests(now)) {
+    if (request.timeout_count > 0) expire_actions();
+  }
+}
+
+void InputQueue::expire_actions() {
+  for (auto& [sequence, pending] : actions_) {
+    if (pending.state == ActionState::sent) pending.state = ActionState::due;
+  }
 }
 
 // A saved move is still repeated while it has a velocity, because its owner times it out.
@@ -116,7 +134,11 @@ void InputQueue::forward_move(const Object& character, Instant now, const InputW
   const bool is_obsolete =
       move_.sequence() < character.last_move_sequence ||
       (move_.sequence() == character.last_move_sequence && velocity == Vector3{});
-  if (is_obsolete || !try_send(move_delivery_, move_limiter_, now)) return;
+  if (is_obsolete) return;
+  // Only the first transmission counts against the rate limit.
+  if (move_repetition_time_ ? now < *move_repetition_time_ : !move_limiter_.try_consume_unit(now))
+    return;
+  move_repetition_time_ = now + move_interval_;
   if (move_.jump_sequence() <= character.last_move_sequence) move_.clear_jump_sequence();
   append_packed_move(writer.character, writer.login_epoch, move_, *writer.batch.mutable_moves());
 }

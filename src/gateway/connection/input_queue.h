@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "core/request_tracker.h"
 #include "gateway/connection/action_quota.h"
 #include "gateway/connection/gateway_options.h"
 #include "objects/object.h"
@@ -14,6 +15,12 @@
 namespace nimbara::gateway {
 
 inline constexpr std::size_t max_action_byte_count = 16'384;
+
+// For a session's oldest unapplied input. A node keeps an input until it can apply it, and a new
+// leader, map or shard causes a resend at once. The timeouts cover a node's lost connection and a
+// full queue, within a failover's 5 s.
+inline constexpr RequestPolicy input_request_policy{
+    .credit_count = 1, .initial_timeout = 250ms, .max_timeout = 1s};
 
 // Appends the inputs of one login to a batch.
 struct InputWriter {
@@ -44,37 +51,38 @@ class InputQueue {
     return std::max(max_applied_sequence_, acknowledged_sequence_);
   }
 
-  void set_resend_interval(Duration interval) { resend_interval_ = interval; }
+  void set_move_interval(Duration interval) { move_interval_ = interval; }
   // Forgets the actions that `character` has applied, and appends the inputs that are due.
   void forward_inputs(const Object& character, Instant now, const InputWriter& writer);
   // Makes every forwarded input due again.
-  void expire_inputs() { expiry_count_++; }
+  void expire_inputs();
 
  private:
-  struct Delivery {
-    std::optional<Instant> send_time;
-    std::uint64_t expiry_count = 0;
-  };
+  enum class ActionState : std::uint8_t { awaiting_quota, due, sent };
   struct PendingAction {
     std::string action;
-    Delivery delivery;
+    ActionState state = ActionState::awaiting_quota;
     bool is_rate_limited = false;
   };
 
   [[nodiscard]] std::optional<std::string> queue_action(std::uint64_t sequence,
                                                         const std::string& action);
-  [[nodiscard]] bool try_send(Delivery& delivery, RateLimiter& limiter, Instant now) const;
+  // Makes all sent actions due if the one with `sequence` has timed out.
+  void check_oldest_action(std::uint64_t sequence, Instant now);
+  void expire_actions();
   void forward_move(const Object& character, Instant now, const InputWriter& writer);
 
   bool is_privileged_;
   double rate_factor_;
   RateLimiter move_limiter_;
   std::shared_ptr<ActionQuota> quota_;
-  Duration resend_interval_{};
-  std::uint64_t expiry_count_ = 0;
-  proto::Input::Move move_;  // The latest; its sequence is 0 before the first.
-  Delivery move_delivery_;
+  Duration move_interval_{};
+  proto::Input::Move move_;                      // The latest; its sequence is 0 before the first.
+  std::optional<Instant> move_repetition_time_;  // Absent until move_ is sent.
   std::map<std::uint64_t, PendingAction> actions_;  // By sequence.
+  // Actions apply in order, so only the oldest has a timeout. max_action_window limits the rest.
+  RequestTracker<std::uint64_t> action_requests_;
+  std::uint64_t oldest_sequence_ = 0;
   std::uint64_t acknowledged_sequence_ = 0;
   std::uint64_t max_applied_sequence_ = 0;
 };

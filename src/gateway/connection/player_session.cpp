@@ -261,18 +261,22 @@ void PlayerSession::advance_login(Instant now) {
     if (!login_.has_written_request()) frames_.report_event_gap();
     return;
   }
+  using enum InputForwarder::RequestType;
+  const std::uint64_t login_epoch = character->data->input().login_epoch();
   if (newer_copy != nullptr) {
-    if (inputs_.try_send_request(now))
+    if (inputs_.try_send_request(user_copy, login_epoch, now))
       inputs_.make_input_writer(0).add_input().set_user_copy(newer_copy->SerializeAsString());
     return;
   }
   if (!login_.check_access(*character)) return;
   if (admission_.needs_approval()) {
     if (login_.is_approved(user)) return admission_.record_approval(channel_, now);
-    if (inputs_.try_send_request(now)) send_login(*character, /*is_trial=*/true);
+    if (inputs_.try_send_request(trial_login, login_epoch, now))
+      send_login(*character, /*is_trial=*/true);
   } else if (admission_.check_ticket(*character,
                                      context_.definition.get_message().player_limits()) &&
-             login_.can_request_login(*character) && inputs_.try_send_request(now)) {
+             login_.can_request_login(*character) &&
+             inputs_.try_send_request(login, login_epoch, now)) {
     send_login(*character, /*is_trial=*/false);
   }
 }
@@ -316,7 +320,8 @@ void PlayerSession::forward_inputs(Instant now) {
   // After the logout no gateway sends results, so the client must have read them all.
   if (login_.is_logging_out() && !inputs_.get_queue().has_actions() &&
       (!channel_.has_unread_results() || now >= result_deadline_) &&
-      !frames_.get_private_view().has_unsent_results(*character) && inputs_.try_send_request(now)) {
+      !frames_.get_private_view().has_unsent_results(*character) &&
+      inputs_.try_send_request(InputForwarder::RequestType::logout, proof->login_epoch(), now)) {
     inputs_.make_input_writer(proof->login_epoch()).add_input().mutable_logout();
   }
 }

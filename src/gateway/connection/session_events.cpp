@@ -112,8 +112,9 @@ void SessionEvents::request_trail(const Object& viewpoint, TrailRange range) {
   const std::optional<ShardId> shard = store.get_source(store.get_store().get_index(viewpoint));
   if (!shard) return;
   range.epoch = viewpoint.epoch;
-  context_.feeds.send_trail_request(context_.feeds.trails.request_trail(
-      viewpoint.id, *shard, range, context_.environment.get_time()));
+  const Instant now = context_.environment.get_time();
+  context_.feeds.trails.request_trail(viewpoint.id, *shard, range, now);
+  context_.feeds.send_trail_requests(now);
 }
 
 }  // namespace nimbara::gateway

@@ -8,7 +8,6 @@
 namespace nimbara::gateway {
 namespace {
 
-constexpr Duration resend_interval = 250ms;
 // Outlasts a leader change. A former shard that is down must not hold up later events.
 constexpr Duration former_shard_timeout = 3s;
 constexpr Duration start_retention = 1s;            // Two rounds at the lowest clock rate.
@@ -101,11 +100,9 @@ TrailStore::Route TrailStore::get_route(ObjectId character, std::int64_t start_t
   return route;
 }
 
-std::optional<TrailStore::OutgoingRequest> TrailStore::request_trail(ObjectId character,
-                                                                     ShardId shard,
-                                                                     const TrailRange& range,
-                                                                     Instant now) {
-  if (has_trail(character, range)) return std::nullopt;
+void TrailStore::request_trail(ObjectId character, ShardId shard, const TrailRange& range,
+                               Instant now) {
+  if (has_trail(character, range)) return;
   Trail& trail = trails_[character];
   if (!trail.pending_shard ||
       (trail.stays.empty() ? trail.pending_shard != shard
@@ -124,28 +121,35 @@ std::optional<TrailStore::OutgoingRequest> TrailStore::request_trail(ObjectId ch
     trail.request.set_before_epoch(UINT64_MAX);
     trail.request.set_request(++last_request_);
     trail.request.set_start_world_time_us(start_time_us);
+    update_request(character, trail);
   }
   if (range.start_world_time_us <= trail.request.start_world_time_us()) trail.start_use_time = now;
-  if (!trail.stays.empty() && now - trail.stays.front().reply_time >= former_shard_timeout)
+  if (!trail.stays.empty() && now - trail.stays.front().reply_time >= former_shard_timeout) {
     trail.pending_shard.reset();
-  return take_due_request(trail, now);
+    update_request(character, trail);
+  }
 }
 
-std::optional<TrailStore::OutgoingRequest> TrailStore::take_due_request(Trail& trail, Instant now) {
-  if (!trail.pending_shard || now < trail.resend_time) return std::nullopt;
-  trail.resend_time = now + resend_interval;
-  OutgoingRequest outgoing{*trail.pending_shard};
-  *outgoing.message.mutable_trail_request() = trail.request;
-  return outgoing;
+void TrailStore::update_request(ObjectId character, const Trail& trail) {
+  requests_.remove_request(character);
+  if (trail.pending_shard) requests_.add_request(character, *trail.pending_shard);
 }
 
-std::optional<TrailStore::OutgoingRequest> TrailStore::handle_reply(const proto::TrailReply& reply,
-                                                                    Instant now) {
+std::vector<TrailStore::OutgoingRequest> TrailStore::take_due_requests(Instant now) {
+  std::vector<OutgoingRequest> outgoing_requests;
+  for (const auto& request : requests_.take_due_requests(now)) {
+    *outgoing_requests.emplace_back(request.destination).message.mutable_trail_request() =
+        trails_.at(request.key).request;
+  }
+  return outgoing_requests;
+}
+
+void TrailStore::handle_reply(const proto::TrailReply& reply, Instant now) {
   const auto entry = trails_.find(ObjectId{reply.request().character()});
   if (entry == trails_.end() || entry->second.request.request() != reply.request().request())
-    return std::nullopt;
+    return;
   Trail& trail = entry->second;
-  if (!trail.pending_shard) return std::nullopt;  // After former_shard_timeout.
+  if (!trail.pending_shard) return;  // After former_shard_timeout.
   if (trail.stays.empty()) trail.has_departed = reply.has_departed();
   const auto add_stay = [&](const proto::TrailReply& stay) {
     trail.stays.push_back({ShardId{stay.shard()},
@@ -167,13 +171,14 @@ std::optional<TrailStore::OutgoingRequest> TrailStore::handle_reply(const proto:
     }
   }
   trail.request.set_request(++last_request_);
-  trail.resend_time = Instant::min();
-  return take_due_request(trail, now);
+  update_request(entry->first, trail);
 }
 
 void TrailStore::expire_trails(Instant now) {
   boost::unordered::erase_if(trails_, [&](const auto& entry) {
-    return entry.second.request_time <= now - event_retention;
+    const bool is_expired = entry.second.request_time <= now - event_retention;
+    if (is_expired) requests_.remove_request(entry.first);
+    return is_expired;
   });
 }
 

@@ -6,6 +6,7 @@
 
 #include "core/containers.h"
 #include "core/geometry.h"
+#include "core/request_tracker.h"
 #include "protocol/codec/event_window.h"
 
 namespace nimbara::gateway {
@@ -53,11 +54,13 @@ class TrailStore {
   // Requires has_trail. Returns the positions since `start_time_us` that the log has.
   [[nodiscard]] Route get_route(ObjectId character, std::int64_t start_time_us) const;
 
-  // Call it repeatedly until has_trail, and send what it returns. `shard` has the character.
-  [[nodiscard]] std::optional<OutgoingRequest> request_trail(ObjectId character, ShardId shard,
-                                                             const TrailRange& range, Instant now);
-  // Returns the request for the stay before the reply's, if the trail needs it. Send it at once.
-  std::optional<OutgoingRequest> handle_reply(const proto::TrailReply& reply, Instant now);
+  // Call it repeatedly until has_trail. `shard` has the character.
+  void request_trail(ObjectId character, ShardId shard, const TrailRange& range, Instant now);
+  // Requests the stay before the reply's, if the trail needs it.
+  void handle_reply(const proto::TrailReply& reply, Instant now);
+  void handle_leader_change(ShardId shard) { requests_.restart_destination(shard); }
+  // Call it after request_trail and handle_reply, and send the results.
+  [[nodiscard]] std::vector<OutgoingRequest> take_due_requests(Instant now);
   void expire_trails(Instant now);
 
  private:
@@ -75,7 +78,6 @@ class TrailStore {
     proto::TrailRequest request;              // For the stay that is fetched next.
     // The shard of that stay; absent when the trail is complete.
     std::optional<ShardId> pending_shard;
-    Instant resend_time = Instant::min();
     std::vector<Stay> stays;    // Latest first.
     Epoch epoch{};              // That of the TrailRange.
     bool has_departed = false;  // The character had left the latest stay's shard at its reply.
@@ -85,9 +87,12 @@ class TrailStore {
   // nothing unless the event's world time is the earliest one.
   [[nodiscard]] static std::optional<std::int64_t> find_max_time_us(
       const Trail& trail, const Stay& stay, const EventWindow::Entry& entry);
-  [[nodiscard]] static std::optional<OutgoingRequest> take_due_request(Trail& trail, Instant now);
+  // Call it after each change of trail.request or trail.pending_shard.
+  void update_request(ObjectId character, const Trail& trail);
 
   HashMap<ObjectId, Trail> trails_;
+  RequestTracker<ObjectId> requests_{{.credit_count = 64, .initial_timeout = 1s, .max_timeout = 4s},
+                                     /*jitter_seed=*/1};
   std::uint64_t last_request_ = 0;
 };
 

@@ -25,6 +25,9 @@ void LogDispatcher::handle_message(ShardFeed& feed, ConnectionId connection,
     if (const auto index = feed.link.find_surviving_index(feed.subscription.get_term()))
       handle_forced_recovery(feed.shard, *index);
     feed.subscription.resubscribe();
+    feed.input_schedule.handle_leader_change();
+    context_.feeds.trails.handle_leader_change(feed.shard);
+    context_.feeds.send_trail_requests(now);
     expire_requests(feed.shard);
     connections_.visit_sessions(ConnectionState::established, [&](PlayerSession& session) {
       if (session.get_shard() == feed.shard) session.mark_resumed();
@@ -50,8 +53,10 @@ void LogDispatcher::handle_message(ShardFeed& feed, ConnectionId connection,
   if (message->has_moved_district()) feeds.links.install_addresses(message->moved_district());
   if (message->has_gateway_directory())
     context_.load.advisor.install_directory(message->gateway_directory());
-  if (message->has_trail_reply())
-    feeds.send_trail_request(feeds.trails.handle_reply(message->trail_reply(), now));
+  if (message->has_trail_reply()) {
+    feeds.trails.handle_reply(message->trail_reply(), now);
+    feeds.send_trail_requests(now);
+  }
   if (message->has_locate_reply())
     feeds.world.get_mirror().handle_locate_reply(feed.shard, message->locate_reply());
 }

@@ -13,8 +13,8 @@ namespace nimbara::gateway {
 struct GatewayTiming {
   Duration step = 50ms;
 
-  // An input needs up to a step and a commit to show its effect. At the upper limit, a lost one
-  // still costs only a small part of a failover's 5 s.
+  // The latest move is repeated like a heartbeat, because its owner times it out. A move needs up
+  // to a step and a commit to show its effect.
   Duration input_resend_interval = std::clamp<Duration>(2 * step, 100ms, 500ms);
   // Each input causes a check too, so a client that moves in every step needs no other.
   Duration resend_check_interval = input_resend_interval * 3 / 5;

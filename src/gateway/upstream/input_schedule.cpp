@@ -1,6 +1,7 @@
 #include "gateway/upstream/input_schedule.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "protocol/codec/packed_moves.h"
 
@@ -20,6 +21,7 @@ constexpr Duration last_read_margin = 300us;  // For the wake-up and the reads.
 }  // namespace
 
 void InputSchedule::add_deadline(const proto::MoveDeadline& deadline) {
+  deadline_requests_.remove_request(0);
   const Duration step_duration{deadline.step_ns()};
   if (step_duration <= Duration{} || step_duration > 1s) return;
   step_duration_ = step_duration;
@@ -28,7 +30,7 @@ void InputSchedule::add_deadline(const proto::MoveDeadline& deadline) {
 }
 
 Instant InputSchedule::get_send_time(const proto::Inputs& inputs, Instant now) {
-  if (!inputs.inputs().empty() || deadline_phases_.empty() || now >= next_request_time_) return now;
+  if (!inputs.inputs().empty() || deadline_phases_.empty() || is_request_due(now)) return now;
   if (!move_send_time_) move_send_time_ = get_move_send_time(now, get_deadline(now) - lead_margin);
   return *move_send_time_;
 }
@@ -48,6 +50,11 @@ Instant InputSchedule::get_urgent_read_time(Instant now) const {
   return deadline - (now < deadline - lead_margin ? lead_margin : last_read_margin);
 }
 
+bool InputSchedule::is_request_due(Instant now) const {
+  return now >= (deadline_requests_.has_request(0) ? deadline_requests_.get_deadline()
+                                                   : next_request_time_);
+}
+
 Instant InputSchedule::get_deadline(Instant now) const {
   const Instant start_time = now - trailing_margin;
   Duration min_distance = step_duration_;
@@ -60,7 +67,9 @@ Instant InputSchedule::get_deadline(Instant now) const {
 
 void InputSchedule::start_send(proto::Inputs& inputs, Instant now) {
   move_send_time_.reset();
-  if (now < next_request_time_) return;
+  if (!is_request_due(now)) return;
+  deadline_requests_.add_request(0);
+  std::ignore = deadline_requests_.take_due_requests(now);
   next_request_time_ = now + request_interval;
   inputs.set_send_time_ns(Duration{now.time_since_epoch()}.count());
 }

@@ -150,9 +150,9 @@ class EventDeliveryTest : public testing::Test {
     frame_.Clear();
     write_events(delivery);
     while (const auto range = delivery.get_awaited_range()) {
+      trails_.request_trail(character_.id, {}, *range, now_);
       proto::TrailReply reply;
-      *reply.mutable_request() =
-          trails_.request_trail(character_.id, {}, *range, now_).value().message.trail_request();
+      *reply.mutable_request() = trails_.take_due_requests(now_).at(0).message.trail_request();
       reply.set_shard(1);
       reply.set_world_time_us(get_world_time_us());
       reply.mutable_samples()->Assign(saved_trail_.begin(), saved_trail_.end());

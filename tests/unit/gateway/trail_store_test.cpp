@@ -30,7 +30,13 @@ class TrailStoreTest : public testing::Test {
     entry_.event.add_known_indexes(known_index);
     range_ = {to_microseconds(world_time), Instant{save_time}};
     store_ = {};
-    request_ = store_.request_trail(character, {}, range_, now);
+    store_.request_trail(character, {}, range_, now);
+    request_ = take_request(now);
+  }
+
+  [[nodiscard]] std::optional<TrailStore::OutgoingRequest> take_request(Instant time) {
+    const std::vector<TrailStore::OutgoingRequest> requests = store_.take_due_requests(time);
+    return requests.empty() ? std::nullopt : std::optional(requests.front());
   }
 
   [[nodiscard]] proto::TrailReply make_reply(Duration world_time,
@@ -52,7 +58,8 @@ class TrailStoreTest : public testing::Test {
                       std::optional<std::uint32_t> source_shard = {}) {
     proto::TrailReply reply = make_reply(world_time, moves);
     if (source_shard) reply.set_source_shard(*source_shard);
-    request_ = store_.handle_reply(reply, now);
+    store_.handle_reply(reply, now);
+    request_ = take_request(now);
   }
 
   [[nodiscard]] std::vector<int> find_coordinates(
@@ -107,15 +114,25 @@ TEST_F(TrailStoreTest, StayThatHasEndedCoversNoLaterEpoch) {
   EXPECT_TRUE(store_.has_trail(character, range_));
   range_.epoch = get_successor(range_.epoch);
   EXPECT_FALSE(store_.has_trail(character, range_));
-  EXPECT_EQ(store_.request_trail(character, ShardId{1}, range_, now).value().shard, ShardId{1});
+  store_.request_trail(character, ShardId{1}, range_, now);
+  EXPECT_EQ(take_request(now).value().shard, ShardId{1});
+}
+
+TEST_F(TrailStoreTest, RepeatsARequestAtOnceOnlyForANewLeaderOfItsShard) {
+  request_trail(17s, 17s, /*shard=*/0);
+  store_.request_trail(character, {}, range_, now + 900ms);
+  store_.handle_leader_change(ShardId{1});
+  EXPECT_FALSE(take_request(now + 900ms));
+  store_.handle_leader_change(ShardId{0});
+  EXPECT_TRUE(take_request(now + 900ms));
 }
 
 TEST_F(TrailStoreTest, KeepsAnEarlierStartOnlyWhileItIsInUse) {
   for (const auto& [delay, expected_start] : {std::pair(100ms, 17s), std::pair(2'000ms, 20s)}) {
     request_trail(17s, 17s, /*shard=*/0);
     answer_request(20s, {{10s, 1}});
-    request_ =
-        store_.request_trail(character, {}, {to_microseconds(20s), now + delay}, now + delay);
+    store_.request_trail(character, {}, {to_microseconds(20s), now + delay}, now + delay);
+    request_ = take_request(now + delay);
     EXPECT_EQ(request_.value().message.trail_request().start_world_time_us(),
               to_microseconds(expected_start));
   }
