@@ -24,13 +24,8 @@ namespace {
 // Saved positions lag the owners' by a step or two, and the owner checks the range exactly.
 constexpr double range_slack = 2.0 * quanta_per_meter;
 constexpr double range_slack_step_count = 2;
-// A request follows tombstones only after this time, since a neighbour usually has the target.
-constexpr Duration probe_duration = 25ms;
-// The tombstones may lead through a shard that is down. So a request probes every shard during the
-// last city_probe_duration of each city_probe_interval of its wait.
-constexpr Duration city_probe_interval = 250ms;
-constexpr Duration city_probe_duration = 25ms;
-constexpr std::size_t max_deferred_query_count = 4'096;  // Requesters repeat the dropped ones.
+constexpr Duration max_hold = 1s;
+constexpr std::size_t max_deferred_query_count = 4'096;  // The dropped ones time out.
 // Each server on a loan's route copies it in one call. A single root never has more objects.
 constexpr std::size_t max_script_loan_object_count = 65'536;
 
@@ -85,7 +80,7 @@ std::optional<proto::TargetResolution> order_colocation(const proto::WorldDefini
   const bool is_loan = !can_visit(definition, moving, staying);
   if (is_pull && !actor.is_mapped()) return std::nullopt;  // The actor leaves first.
   if (is_loan && request.borrower() == 0) return std::nullopt;
-  // If neither partition is in the map, the repeated request moves the other group after this one.
+  // If neither partition is in the map, the next attempt moves the other group after this one.
   const std::uint32_t destination =
       staying.is_mapped() ? staying.partition() : staying.home_partition();
   if (destination == 0) return std::nullopt;
@@ -103,6 +98,7 @@ std::optional<proto::TargetResolution> order_colocation(const proto::WorldDefini
   if (request.has_creation_wait()) *order.mutable_creation_wait() = request.creation_wait();
   order.set_priority(request.priority());
   order.set_actor(request.actor());
+  order.set_hold_ms(request.hold_ms());
   return resolution;
 }
 
@@ -117,28 +113,44 @@ bool can_answer_from_directory(const KeyIndex& keys, const proto::TargetQuery& q
          keys.has_key(target) && keys.get_key(target).starts_with(account_key_prefix);
 }
 
+proto::TargetResolution make_reply(const proto::TargetQuery& query,
+                                   proto::TargetReply::Status status) {
+  proto::TargetResolution resolution;
+  resolution.set_shard(query.actor().shard());
+  resolution.set_session(query.actor().session());
+  proto::TargetReply& reply = *resolution.mutable_message()->mutable_target_reply();
+  // The waiting root is `borrower`. The request's `actor` may be another party of the action.
+  const proto::TargetRequest& request = query.request();
+  reply.set_actor(request.borrower() != 0 ? request.borrower() : request.actor());
+  reply.set_request_number(request.request_number());
+  reply.set_attempt(request.attempt());
+  reply.set_status(status);
+  return resolution;
+}
+
 }  // namespace
 
 void TargetResolver::handle_request(SessionId requester, const proto::TargetRequest& request) {
   const ObjectStore& store = authority_.get_store();
   const Object* actor = store.find(ObjectId{request.actor()});
-  if (actor == nullptr || actor->session != requester) return;
   proto::TargetQuery query;
   *query.mutable_request() = request;
+  if (actor == nullptr || actor->session != requester) {
+    query.mutable_actor()->set_shard(to_number(get_own_shard()));
+    query.mutable_actor()->set_session(to_number(requester));
+    return hold_query(query, ObjectId{request.actor()});
+  }
   *query.mutable_actor() = describe_party(*actor);
 
-  const ObjectId target{request.target()};
-  const bool is_elsewhere = store.find(target) == nullptr && authority_.locate_object(target).shard;
-  if (is_elsewhere) {
-    const std::int64_t now_us = proposer_.get_world_time_us();
-    const std::chrono::microseconds age{now_us -
-                                        std::clamp(request.priority(), -max_world_time_us, now_us)};
-    const std::vector<ShardId> neighbours = find_neighbours(*actor);
-    const bool probes_city = age % city_probe_interval >= city_probe_interval - city_probe_duration;
-    send_probes(query, probes_city ? find_nearby_districts(*authority_.get_metadata().definition,
-                                                           whole_area, 0)
-                                   : neighbours);
-    if (!neighbours.empty() && request.needs_colocation() && age < probe_duration) return;
+  const std::optional<ShardId> next_shard =
+      authority_.locate_object(ObjectId{request.target()}).shard;
+  if (next_shard && next_shard != get_own_shard()) {
+    std::vector<ShardId> shards =
+        request.probes_city()
+            ? find_nearby_districts(*authority_.get_metadata().definition, whole_area, 0)
+            : find_neighbours(*actor);
+    std::erase(shards, *next_shard);
+    send_probes(query, shards);
   }
   handle_query(std::move(query));
 }
@@ -150,7 +162,7 @@ void TargetResolver::handle_query(proto::TargetQuery query) {
   deferred_queries_.push_back({get_proposed_record_count(), std::move(query)});
 }
 
-void TargetResolver::handle_applied() {
+void TargetResolver::handle_applied(const ApplyResult& result) {
   ++applied_record_count_;
   update_nodeless_start_time();
   for (; !deferred_queries_.empty() &&
@@ -158,12 +170,87 @@ void TargetResolver::handle_applied() {
        deferred_queries_.pop_front()) {
     route_query(std::move(deferred_queries_.front().query));
   }
-  for (; !unconfirmed_refusals_.empty() &&
-         unconfirmed_refusals_.front().due_record_count <= applied_record_count_;
-       unconfirmed_refusals_.pop_front()) {
-    deliver_resolution(unconfirmed_refusals_.front().resolution);
-  }
+  deliver_due_resolutions(unconfirmed_refusals_);
+  deliver_due_resolutions(deferred_retries_);
   request_confirmation();
+  if (held_queries_.is_empty()) return;
+  for (const ObjectId id : result.granted_roots) handle_object_change(id);
+  for (const ApplyResult::Change& change : result.changes) {
+    if (!change.is_movement_only) handle_object_change(change.id);
+  }
+}
+
+void TargetResolver::handle_contact(ShardId shard) {
+  if (held_queries_.is_empty() || !links_.check_responsiveness(shard)) return;
+  for (const HeldQuery& held : held_queries_.take_blocked_queries(shard))
+    deliver_resolution(make_retry(held));
+}
+
+void TargetResolver::report_leader_change() {
+  proto::FromReplica message;
+  message.mutable_target_reply()->set_status(proto::TargetReply::STATUS_RETRY);
+  for (const auto& [id, session] : authority_.get_metadata().sessions) sessions_.send(id, message);
+}
+
+Instant TargetResolver::poll(Instant now) {
+  for (const HeldQuery& held : held_queries_.take_expired_queries(now)) {
+    proto::TargetResolution retry = make_retry(held);
+    retry.mutable_message()->mutable_target_reply()->set_is_blocked(
+        held.blocking_shard.has_value());
+    if (deferred_retries_.size() < max_deferred_query_count)
+      deferred_retries_.push_back({get_proposed_record_count(), std::move(retry)});
+    deliver_due_resolutions(deferred_retries_);
+  }
+  return held_queries_.get_expiry_time();
+}
+
+void TargetResolver::deliver_due_resolutions(std::deque<DeferredResolution>& resolutions) {
+  for (; !resolutions.empty() && resolutions.front().due_record_count <= applied_record_count_;
+       resolutions.pop_front()) {
+    deliver_resolution(resolutions.front().resolution);
+  }
+}
+
+// The lender's leader holds the attempt of a recall.
+void TargetResolver::hold_query(const proto::TargetQuery& query, ObjectId watched_object,
+                                std::optional<ShardId> blocking_shard) {
+  if (query.recalled_root() != 0) return;
+  const Duration hold = std::min<Duration>(1ms * query.request().hold_ms(), max_hold);
+  held_queries_.add_query({query, watched_object, blocking_shard, environment_.get_time() + hold});
+}
+
+// An order needs the actor's present partition and a requester that still waits, so only a
+// one-sided action's query is decided here.
+void TargetResolver::handle_object_change(ObjectId id) {
+  const auto needs_reply = [&](const HeldQuery& held) {
+    return ObjectId{held.query.request().target()} != id || !is_target_arriving(held.query);
+  };
+  for (const HeldQuery& held : held_queries_.take_watching_queries(id, needs_reply)) {
+    const proto::TargetRequest& request = held.query.request();
+    const Object* target =
+        ObjectId{request.target()} == id ? authority_.get_store().find(id) : nullptr;
+    target != nullptr && !request.needs_colocation() && !target->is_lent()
+        ? resolve_query(held.query, *target)
+        : deliver_resolution(make_retry(held));
+  }
+}
+
+bool TargetResolver::is_target_arriving(const proto::TargetQuery& query) const {
+  if (!query.request().needs_colocation()) return false;
+  const ObjectId id{query.request().target()};
+  const ShardId actor_shard{query.actor().shard()};
+  const Object* target = authority_.get_store().find(id);
+  if (target == nullptr) return authority_.locate_object(id).shard == actor_shard;
+  if (target->is_lent()) return target->data->borrower() == query.request().borrower();
+  return actor_shard == get_own_shard() && target->is_root() &&
+         target->partition == PartitionId{query.actor().partition()};
+}
+
+proto::TargetResolution TargetResolver::make_retry(const HeldQuery& held) const {
+  proto::TargetResolution resolution = make_reply(held.query, proto::TargetReply::STATUS_RETRY);
+  resolution.mutable_message()->mutable_target_reply()->set_shard(
+      to_number(held.blocking_shard.value_or(get_own_shard())));
+  return resolution;
 }
 
 void TargetResolver::update_nodeless_start_time() {
@@ -201,11 +288,15 @@ void TargetResolver::route_query(proto::TargetQuery query) {
   // The tombstone that led here is newer than what this shard knows: the target is in transit.
   if (query.tombstone_epoch() != 0 && location.epoch <= Epoch{query.tombstone_epoch()} &&
       !is_deleted) {
-    return;
+    return hold_query(query, id);
   }
   if (!location.shard) return send_reply(query, proto::TargetReply::STATUS_MISSING, nullptr);
   query.set_tombstone_epoch(to_number(location.epoch));
-  send_query(*location.shard, query);
+  // A recall has no reply that would cause another attempt, so it waits for the link instead.
+  links_.check_responsiveness(*location.shard) ||
+          (query.recalled_root() != 0 && !links_.is_unreachable(*location.shard))
+      ? send_query(*location.shard, query)
+      : hold_query(query, id, location.shard);
   if (links_.is_stopped(*location.shard)) report_stopped_shard(query, *location.shard);
 }
 
@@ -236,7 +327,7 @@ void TargetResolver::deliver_resolution(const proto::TargetResolution& resolutio
   } else if (resolution.shard() < get_shard_count(definition)) {
     proto::ShardMessage message;
     *message.mutable_target_resolution() = resolution;
-    links_.send(ShardId{resolution.shard()}, std::move(message));
+    dial_queue_.send_message(ShardId{resolution.shard()}, std::move(message));
   }
 }
 
@@ -281,7 +372,7 @@ std::vector<ShardId> TargetResolver::find_neighbours(const Object& actor) const 
 void TargetResolver::send_probes(proto::TargetQuery query, std::span<const ShardId> shards) {
   query.set_is_probe(true);
   for (const ShardId shard : shards) {
-    if (shard != ShardId{query.actor().shard()}) send_query(shard, query);
+    if (shard != get_own_shard() && !links_.is_unreachable(shard)) send_query(shard, query);
   }
 }
 
@@ -298,8 +389,14 @@ void TargetResolver::resolve_query(const proto::TargetQuery& query, const Object
     return send_reply(query, proto::TargetReply::STATUS_OUT_OF_RANGE, &target);
   }
   if (!request.needs_colocation()) {
-    return send_reply(query, proto::TargetReply::STATUS_FOUND, &target);
+    // The loan may hold the saved deletion of any root but a character.
+    const bool may_be_deleted =
+        target.is_lent() && target.data->kind() != proto::KIND_PLAYER_CHARACTER;
+    return may_be_deleted && !request.is_prefetch()
+               ? hold_query(query, target.id)
+               : send_reply(query, proto::TargetReply::STATUS_FOUND, &target);
   }
+  hold_query(query, target.id);
   if (target.is_lent()) {
     if (target.data->borrower() == request.borrower() || request.is_prefetch()) return;
     recall_loan(query, target);
@@ -340,15 +437,8 @@ void TargetResolver::order_return(const proto::TargetQuery& query, const Object&
 void TargetResolver::send_reply(const proto::TargetQuery& query, proto::TargetReply::Status status,
                                 const Object* target) {
   if (query.recalled_root() != 0) return;
-  proto::TargetResolution resolution;
-  resolution.set_shard(query.actor().shard());
-  resolution.set_session(query.actor().session());
+  proto::TargetResolution resolution = make_reply(query, status);
   proto::TargetReply& reply = *resolution.mutable_message()->mutable_target_reply();
-  // The waiting root is `borrower`. The request's `actor` may be another party of the action.
-  const proto::TargetRequest& request = query.request();
-  reply.set_actor(request.borrower() != 0 ? request.borrower() : request.actor());
-  reply.set_request_number(request.request_number());
-  reply.set_status(status);
   if (target != nullptr) {
     reply.set_kind(target->data->kind());
     reply.set_is_lent(target->is_lent());
@@ -372,7 +462,7 @@ void TargetResolver::send_reply(const proto::TargetQuery& query, proto::TargetRe
 void TargetResolver::send_query(ShardId shard, const proto::TargetQuery& query) {
   proto::ShardMessage message;
   *message.mutable_target_query() = query;
-  links_.send(shard, std::move(message));
+  dial_queue_.send_message(shard, std::move(message));
 }
 
 }  // namespace nimbara::shard

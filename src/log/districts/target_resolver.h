@@ -3,25 +3,29 @@
 
 #include <deque>
 
-#include "log/peers/shard_links.h"
+#include "log/districts/dial_queue.h"
+#include "log/districts/held_query_table.h"
 #include "log/pipeline/dormant_waker.h"
 #include "log/pipeline/input_router.h"
 #include "log/pipeline/session_table.h"
 
 namespace nimbara::shard {
 
-// The shard that has the target decides. Nothing is sent if the requester only has to wait: the
-// actor has left it, the target is in transit or awaits a takeover, or a Grant that joins the two
-// is on its way. The requester repeats its request.
+// The shard that has the target decides. A leader holds an attempt whose requester has to wait: it
+// has sent an order, the target is in transit or awaits a takeover, or the next shard is silent. It
+// replies with STATUS_RETRY when the target changes, that shard answers, or the hold ends.
 class TargetResolver {
  public:
-  TargetResolver(const Authority& authority, SessionTable& sessions, DormantWaker& waker,
-                 const InputRouter& router, ShardLinks& links, RecordProposer& proposer)
-      : authority_(authority),
+  TargetResolver(Environment& environment, const Authority& authority, SessionTable& sessions,
+                 DormantWaker& waker, const InputRouter& router, ShardLinks& links,
+                 DialQueue& dial_queue, RecordProposer& proposer)
+      : environment_(environment),
+        authority_(authority),
         sessions_(sessions),
         waker_(waker),
         router_(router),
         links_(links),
+        dial_queue_(dial_queue),
         proposer_(proposer) {
     update_nodeless_start_time();
   }
@@ -29,7 +33,12 @@ class TargetResolver {
   void handle_request(SessionId requester, const proto::TargetRequest& request);
   void handle_query(proto::TargetQuery query);
   // Call it for every applied record.
-  void handle_applied();
+  void handle_applied(const ApplyResult& result);
+  // For each answer of `shard`.
+  void handle_contact(ShardId shard);
+  // Another shard's new leader lacks the attempts that its predecessor held.
+  void report_leader_change();
+  [[nodiscard]] Instant poll(Instant now);
   // Sends it to its node, or to the leader of that node's shard.
   void deliver_resolution(const proto::TargetResolution& resolution);
 
@@ -39,9 +48,7 @@ class TargetResolver {
     proto::TargetQuery query;
   };
 
-  // A deposed leader has an old state, and the node of another shard can't tell that it is deposed.
-  // So a refusal for such a node waits until a record that was proposed after it is applied.
-  struct UnconfirmedRefusal {
+  struct DeferredResolution {
     std::uint64_t due_record_count = 0;
     proto::TargetResolution resolution;
   };
@@ -52,6 +59,9 @@ class TargetResolver {
   void update_nodeless_start_time();
   // Proposes a read barrier if the oldest refusal has no record to wait for.
   void request_confirmation();
+  [[nodiscard]] ShardId get_own_shard() const {
+    return ShardId{authority_.get_metadata().definition->shard()};
+  }
   // Returns whether a proposed batch may create the object.
   [[nodiscard]] bool may_be_created(ObjectId id) const;
   void route_query(proto::TargetQuery query);
@@ -70,15 +80,30 @@ class TargetResolver {
   // Likewise for this shard, if it has had no node for longer than a failover.
   void report_lack_of_nodes(const proto::TargetQuery& query);
   void send_query(ShardId shard, const proto::TargetQuery& query);
+  void hold_query(const proto::TargetQuery& query, ObjectId watched_object,
+                  std::optional<ShardId> blocking_shard = {});
+  void handle_object_change(ObjectId id);
+  // Returns whether the query's requester has its target, or is about to get it.
+  [[nodiscard]] bool is_target_arriving(const proto::TargetQuery& query) const;
+  [[nodiscard]] proto::TargetResolution make_retry(const HeldQuery& held) const;
+  void deliver_due_resolutions(std::deque<DeferredResolution>& resolutions);
 
+  Environment& environment_;
   const Authority& authority_;
   SessionTable& sessions_;
   DormantWaker& waker_;
   const InputRouter& router_;
   ShardLinks& links_;
+  DialQueue& dial_queue_;
   RecordProposer& proposer_;
   std::deque<DeferredQuery> deferred_queries_;
-  std::deque<UnconfirmedRefusal> unconfirmed_refusals_;
+  // A deposed leader has an old state, and the node of another shard can't tell that it is deposed.
+  // So a refusal for such a node waits until a record that was proposed after it is applied.
+  std::deque<DeferredResolution> unconfirmed_refusals_;
+  HeldQueryTable held_queries_;
+  // The end of a hold waits for the earlier records, so a leader whose commits are slow gets fewer
+  // attempts.
+  std::deque<DeferredResolution> deferred_retries_;
   std::uint64_t applied_record_count_ = 0;
   std::optional<std::int64_t> nodeless_start_time_us_;  // Absent while the map has a partition.
 };

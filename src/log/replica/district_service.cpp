@@ -20,7 +20,7 @@ DistrictService::DistrictService(Environment& environment, const Authority& auth
       definitions_(authority, log, links_, proposer),
       outbox_(authority, links_, proposer, trails),
       searcher_(environment, authority, links_, proposer),
-      targets_(authority, sessions, waker, router, links_, proposer),
+      targets_(environment, authority, sessions, waker, router, links_, dial_queue_, proposer),
       keys_(authority, peers, links_, proposer),
       claims_(authority, searcher_, proposer),
       fences_(authority, links_, proposer),
@@ -84,6 +84,8 @@ void DistrictService::handle_link_message(ConnectionId connection, std::string_v
     outbox_.restart_destination(shard);
     relay_.restart_destination(shard);
     keys_.restart_destination(shard);
+    dial_queue_.flush_messages(shard);
+    targets_.report_leader_change();
     queries_.restart_destination(shard);
     pool_.restart_destination(shard);
     barriers_.restart_destination(shard);
@@ -93,6 +95,7 @@ void DistrictService::handle_link_message(ConnectionId connection, std::string_v
   }
   if (!answer) return;
   outbox_.handle_contact(ShardId{answer->source_shard()});
+  targets_.handle_contact(ShardId{answer->source_shard()});
   record_dependency(*answer, authority_.get_metadata(), proposer_, sessions_);
   if (answer->has_imported_entries()) {
     outbox_.handle_acknowledgment(ShardId{answer->source_shard()}, answer->imported_entries());
@@ -154,7 +157,7 @@ Instant DistrictService::poll(Instant now) {
   const Instant local_deadline =
       std::min({user_migrator_.poll(now), character_reporter_.poll(now), slot_reporter_.poll(now),
                 slots_.poll(now), claims_.poll(now), filler_.poll(now), migrations_.poll(now),
-                queries_.poll(now), sequencer_.poll(now), barriers_.poll(now)});
+                queries_.poll(now), sequencer_.poll(now), barriers_.poll(now), targets_.poll(now)});
   if (get_shard_count(*authority_.get_metadata().definition) == 1) return local_deadline;
   const Instant deadline = std::min({relay_.poll(now), outbox_.poll(now), pool_.poll(),
                                      definitions_.poll(now), world_fields_.poll(now)});

@@ -70,6 +70,7 @@ class DistrictService {
   SessionTable& sessions_;
   CharacterTrails& trails_;
   ShardLinks links_;
+  DialQueue dial_queue_{environment_, links_};
   DefinitionSync definitions_;
   OutboxSender outbox_;
   TargetLocator locator_{environment_, authority_, links_};

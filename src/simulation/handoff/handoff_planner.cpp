@@ -155,13 +155,16 @@ std::vector<PlannedHandoff> HandoffPlanner::plan_seals(std::span<const ObjectId>
 void HandoffPlanner::add_order(const proto::HandoffOrder& order) {
   if (writer_.get_creation_gate().blocks_order(store_, order))
     return;  // It must not displace the order of an on_create.
-  const PendingOrder pending{
-      order, context_.environment.get_time() + context_.step_duration * max_deferral_slot_count};
-  proto::HandoffOrder& stored =
-      orders_.try_emplace(ObjectId{order.object()}, pending).first->second.order;
-  if (order.epoch() > stored.epoch() ||
-      (order.epoch() == stored.epoch() && order.priority() <= stored.priority())) {
-    stored = order;
+  // An old request has long holds. Its order must outlast them, or younger ones would get each
+  // loan.
+  const Duration hold = order.borrower() != 0 ? 1ms * order.hold_ms() : 0ms;
+  const PendingOrder pending{order, context_.environment.get_time() + hold +
+                                        context_.step_duration * max_deferral_slot_count};
+  PendingOrder& stored = orders_.try_emplace(ObjectId{order.object()}, pending).first->second;
+  if (order.epoch() > stored.order.epoch() ||
+      (order.epoch() == stored.order.epoch() && order.priority() <= stored.order.priority())) {
+    stored = {order, order.borrower() != 0 ? pending.deadline
+                                           : std::min(stored.deadline, pending.deadline)};
   }
 }
 
@@ -186,7 +189,7 @@ std::optional<PlannedHandoff> HandoffPlanner::take_due_order() {
             ? writer_.is_locked(*root) || scripts_.get_field_updater().has_queued_migration(members)
             : !is_overdue && inputs_.has_older_request(members, order);
     if (!can_obey(order, *root, members) || (is_deferred && is_overdue)) {
-      entry = orders_.erase(entry);  // Its requester asks again.
+      entry = orders_.erase(entry);  // Its requester's next attempt repeats it.
       continue;
     }
     if (!is_deferred) {

@@ -21,7 +21,7 @@
 namespace nimbara::simulation {
 namespace {
 
-constexpr Duration link_request_interval = 10ms;
+constexpr Duration link_check_interval = 10ms;
 
 // The oldest recall decides which requests keep the loan.
 void recall_loan(LoanTable::Entry& loan, std::int64_t priority, ObjectId actor) {
@@ -103,17 +103,20 @@ void LoanSystem::poll() {
   if (!loans_.get_entries().empty()) return_unpinned_loans();
   if (!writer_.get_joining_ids().empty()) {
     const Instant now = context_.environment.get_time();
-    const bool is_request_due = now >= link_request_time_;
-    if (is_request_due) link_request_time_ = now + link_request_interval;
+    const bool is_request_due = now >= link_check_time_;
+    if (is_request_due) link_check_time_ = now + link_check_interval;
     for (const ObjectId id : std::set(writer_.get_joining_ids()))
       complete_links(id, is_request_due);
   }
+  std::erase_if(link_requests_, [&](const auto& entry) {
+    return !writer_.get_joining_ids().contains(entry.first);
+  });
   if (std::exchange(needs_flush_, false)) writer_.flush_transactions();
 }
 
 // Whatever keeps a loan polls by itself.
 Instant LoanSystem::get_poll_time() const {
-  return writer_.get_joining_ids().empty() ? Instant::max() : link_request_time_;
+  return writer_.get_joining_ids().empty() ? Instant::max() : link_check_time_;
 }
 
 std::vector<PartyPin*> LoanSystem::collect_pins() {
@@ -189,12 +192,13 @@ void LoanSystem::complete_links(ObjectId id, bool is_request_due) {
       writer_.index_pending_links(other);
       std::ranges::copy(store.collect_group(store.get(id)), std::back_inserter(unlocked_ids_));
     } else if (is_request_due && !store.contains(other)) {
-      proto::ToReplica message;
-      proto::TargetRequest& request = *message.mutable_target_request();
+      proto::TargetRequest request;
       request.set_actor(to_number(id));
       request.set_target(link);
       request.set_needs_colocation(true);
-      context_.outbox.send_request(message);
+      link_requests_[id]
+          .try_emplace(other, context_.targets, TargetRequester::Priority::player)
+          .first->second.ensure_attempt(request);
     }
   }
 }

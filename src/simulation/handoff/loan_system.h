@@ -49,7 +49,9 @@ class LoanSystem {
   LoanTable& loans_ = writer_.get_loans();
   HashMap<ObjectId, std::vector<proto::Message>> deferred_messages_;  // By target.
   std::vector<ObjectId> unlocked_ids_;
-  Instant link_request_time_;
+  // By the root with a pending link, and the other root.
+  std::map<ObjectId, std::map<ObjectId, TargetRequester::Request>> link_requests_;
+  Instant link_check_time_;
   bool needs_flush_ = false;
 };
 

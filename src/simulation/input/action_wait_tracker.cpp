@@ -11,7 +11,7 @@ constexpr Duration save_interval = 2s;
 constexpr Duration min_saved_duration = 25ms;
 // By then a probe has found a target that has passed through the stopped shard.
 constexpr Duration unreachable_target_timeout = 1s;
-// Each repeated request renews the report.
+// Each attempt of a request renews the report.
 constexpr Duration unreachable_report_lifetime = 2 * poll_interval;
 // Running shards answer a read within a failover.
 constexpr Duration blocking_read_timeout = 5s;

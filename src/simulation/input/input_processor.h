@@ -38,10 +38,10 @@ class InputProcessor {
   bool handle_input(proto::Input& input);
   bool handle_target_reply(const proto::TargetReply& reply);
   void record_unreachable_target(ObjectId id) { wait_tracker_.record_unreachable_target(id); }
-  // Runs the waiting actions whose parties have arrived, and repeats the due requests of the rest.
-  // Then it runs deferred actions, within the time budget.
+  // Runs the waiting actions whose parties have arrived, and renews the answered requests of the
+  // rest. Then it runs deferred actions, within the time budget.
   void retry_waiting_actions();
-  // Returns when retry_waiting_actions has a request to repeat or a deferred action.
+  // Returns when retry_waiting_actions has a wait to check or a deferred action.
   [[nodiscard]] Instant get_retry_time() const;
   // Returns whether a member's action has waited longer than the action behind `order`.
   [[nodiscard]] bool has_older_request(std::span<const ObjectId> members,
@@ -68,13 +68,17 @@ class InputProcessor {
     PartyPin pin;          // Its priority is the wait's first world time, less the advance.
     ObjectId requester{};  // TargetRequest.actor.
     ObjectId target{};
-    std::uint64_t request_number = 0;  // Counts the requests for `target`; 0 before the first.
-    Instant next_request_time;
+    std::unique_ptr<TargetRequester::Request> request;  // For `target`.
+    Instant check_time;
     std::optional<proto::TargetReply> deferred_reply;  // It has arrived while the actor was locked.
     Pose actor_pose;
     double actor_path_length = 0;    // In quanta, since the start of the wait.
     bool needs_exact_range = false;  // A reply could not tell whether the target is in range.
     std::uint64_t job_count = 0;     // As for JobRunner::is_reserved.
+
+    [[nodiscard]] bool is_answered_by(const proto::TargetReply& reply) const {
+      return request != nullptr && request->get_number() == reply.request_number();
+    }
   };
 
   // `input` is as in LoginRunner::apply_input.

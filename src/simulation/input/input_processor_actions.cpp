@@ -103,11 +103,7 @@ bool InputProcessor::handle_target_reply(const proto::TargetReply& reply) {
     return true;
   }
   const auto wait = waits_.find(id);
-  // The request of a pending link has number 0.
-  if (wait == waits_.end() || reply.request_number() == 0 ||
-      reply.request_number() != wait->second.request_number) {
-    return false;
-  }
+  if (wait == waits_.end() || !wait->second.is_answered_by(reply)) return false;
   // The next loan may follow each restore at once, so no later reply would find it unlocked.
   if (writer_.is_locked(writer_.get_store().get(id))) wait->second.deferred_reply = reply;
   run_actions(id, controllers_.at(id), &reply, /*is_admitted=*/true);
@@ -152,7 +148,7 @@ Instant InputProcessor::get_retry_time() const {
   if (scheduler_.has_deferred_actors()) return {};
   Instant time = std::min({scripts_.get_actions().get_poll_time(), wait_tracker_.get_poll_time(),
                            prefetcher_.get_poll_time()});
-  for (const auto& [id, wait] : waits_) time = std::min(time, wait.next_request_time);
+  for (const auto& [id, wait] : waits_) time = std::min(time, wait.check_time);
   return time;
 }
 
@@ -192,9 +188,9 @@ std::optional<proto::Input> InputProcessor::resume_character(ObjectId id) {
   std::optional<proto::TargetReply> reply;
   if (const auto wait = waits_.find(id); wait != waits_.end()) {
     reply = std::exchange(wait->second.deferred_reply, {});
-    if (reply && reply->request_number() != wait->second.request_number) reply.reset();
+    if (reply && !wait->second.is_answered_by(*reply)) reply.reset();
     // A request without a pin can be repeated only between two loans.
-    if (wait->second.pin.parties.empty()) wait->second.next_request_time = {};
+    if (wait->second.pin.parties.empty()) wait->second.check_time = {};
   }
   run_actions(id, entry->second, reply ? &*reply : nullptr, /*is_admitted=*/true);
   return std::exchange(entry->second.deferred_login, {});
@@ -354,7 +350,8 @@ bool InputProcessor::resolve_parties(ObjectId id, const Controller& controller,
   // While one party is unreachable, the other is not borrowed again.
   if (wait.target == ObjectId{} || !is_party_missing(id, parsed, wait.target)) {
     wait.target = *party;
-    wait.request_number = ++context_.target_request_count;
+    wait.request = std::make_unique<TargetRequester::Request>(context_.targets,
+                                                              TargetRequester::Priority::player);
   }
   request_party(id, controller, parsed, wait);
   if (parsed.reach != game::Reach::nearby) prefetcher_.start_prefetch(id);
@@ -378,8 +375,8 @@ bool InputProcessor::load_doors(ObjectId id, game::ParsedAction& parsed) {
   }
   if (is_ready) return true;
   // The pin is not renewed, since the doors' shard may be down.
-  update_wait(id, parsed).next_request_time =
-      context_.environment.get_time() + input_timing.request_interval;
+  update_wait(id, parsed).check_time =
+      context_.environment.get_time() + input_timing.check_interval;
   return refuse_if_overdue(wait_tracker_, id, parsed);
 }
 
@@ -393,8 +390,8 @@ bool InputProcessor::await_reservations(ObjectId id, game::ParsedAction& parsed)
       (parsed.reach == game::Reach::remote || !jobs.is_reserved(parsed.parties, job_count))) {
     return true;
   }
-  update_wait(id, parsed).next_request_time =
-      context_.environment.get_time() + input_timing.request_interval;
+  update_wait(id, parsed).check_time =
+      context_.environment.get_time() + input_timing.check_interval;
   return refuse_if_overdue(wait_tracker_, id, parsed);
 }
 
@@ -439,7 +436,7 @@ InputProcessor::TargetWait& InputProcessor::update_wait(ObjectId id,
     const Instant now = context_.environment.get_time();
     wait = {.pin = {id, to_microseconds(context_.get_world_time() - get_priority_advance(id)),
                     parsed.parties},
-            .next_request_time = now,
+            .check_time = now,
             .actor_pose = pose,
             .job_count = context_.job_count};
     wait.pin.parties.push_back(id);
@@ -465,22 +462,20 @@ void InputProcessor::suspend_wait(ObjectId id) {
   const auto entry = waits_.find(id);
   if (entry == waits_.end()) return;
   const Instant now = context_.environment.get_time();
-  entry->second.next_request_time = now + input_timing.request_interval;
+  entry->second.check_time = now + input_timing.check_interval;
   entry->second.pin.postpone_expiry(now);
 }
 
 void InputProcessor::request_party(ObjectId id, const Controller& controller,
                                    const game::ParsedAction& parsed, TargetWait& wait) {
   const Instant now = context_.environment.get_time();
-  if (now < wait.next_request_time) return;
-  wait.next_request_time = now + context_.scale_request_interval(input_timing.request_interval);
+  if (now < wait.check_time) return;
+  wait.check_time = now + input_timing.check_interval;
   wait.requester = choose_requester(id, parsed);
   if (writer_.get_creation_gate().blocks_target_request(wait.target)) return;
 
-  proto::ToReplica message;
-  proto::TargetRequest& request = *message.mutable_target_request();
+  proto::TargetRequest request;
   request.set_actor(to_number(wait.requester));
-  request.set_request_number(wait.request_number);
   request.set_target(to_number(wait.target));
   request.set_borrower(to_number(id));
   request.set_needs_colocation(parsed.reach != game::Reach::remote);
@@ -494,7 +489,7 @@ void InputProcessor::request_party(ObjectId id, const Controller& controller,
   request.set_needs_stopped_loan(wait.pin.stopped_root_ids.contains(wait.target));
   request.set_priority(wait.pin.priority);
   request.set_is_staff_command(parsed.action.has_staff());
-  context_.outbox.send_request(message);
+  wait.request->ensure_attempt(request);
 }
 
 // With two other parties, the local group with the preferred anchor asks. Every move then leads

@@ -8,10 +8,10 @@
 namespace nimbara::simulation {
 
 struct InputTiming {
-  Duration request_interval = 10ms;
+  // Between the checks of a wait. A check starts a request only if none is unanswered.
+  Duration check_interval = 10ms;
   // A prefetched party stays locked for longer, so fetches that are faster than this stay serial.
-  Duration prefetch_delay = request_interval * 3 / 2;
-  Duration prefetch_request_interval = 5 * request_interval;
+  Duration prefetch_delay = check_interval * 3 / 2;
   // A backlog without a result for this long fetches nothing, and no loan is kept for longer.
   Duration prefetch_timeout = PartyPin::first_duration;
   // A partition slows its clock to the floor once a player's action has waited this long for a CPU.
@@ -23,9 +23,8 @@ struct InputTiming {
 
   // Returns the violated constraint, or an empty string.
   [[nodiscard]] constexpr std::string_view find_error() const {
-    if (prefetch_delay <= request_interval) return "prefetch_delay must exceed request_interval";
-    if (prefetch_timeout < 4 * prefetch_request_interval || prefetch_timeout > 2s)
-      return "prefetch_timeout must span four requests, and delay a lent player by at most 2 s";
+    if (prefetch_delay <= check_interval) return "prefetch_delay must exceed check_interval";
+    if (prefetch_timeout > 2s) return "prefetch_timeout must delay a lent player by at most 2 s";
     if (max_queue_delay < dilation_queue_delay + 1s)
       return "max_queue_delay must exceed dilation_queue_delay by two steps at the floor";
     if (max_queue_delay + rerun_delay > 3s)

@@ -38,7 +38,7 @@ bool TargetPrefetcher::handle_target_reply(const proto::TargetReply& reply) {
   Backlog& backlog = entry->second;
   const auto request =
       std::ranges::find(backlog.requests, reply.request_number(),
-                        [](const auto& pair) { return pair.second.message.request_number(); });
+                        [](const auto& pair) { return pair.second.sender->get_number(); });
   if (request == backlog.requests.end()) return false;
   if (reply.kind() == proto::KIND_PLAYER_CHARACTER)
     backlog.characters[request->first.first] = reply.is_hidden();
@@ -73,7 +73,7 @@ void TargetPrefetcher::poll() {
     const Instant now = context_.environment.get_time();
     if (now < backlog.poll_time) continue;
     const bool is_stalled = now - backlog.progress_time >= input_timing.prefetch_timeout;
-    backlog.poll_time = is_stalled ? Instant::max() : now + input_timing.request_interval;
+    backlog.poll_time = is_stalled ? Instant::max() : now + input_timing.check_interval;
     backlog.has_started = true;
     if (is_stalled || writer_.is_locked(writer_.get_store().get(actor))) continue;
     predict_parties(actor, backlog);
@@ -81,7 +81,7 @@ void TargetPrefetcher::poll() {
     for (const auto& [sequence, prediction] : backlog.predictions) {
       parties.insert(prediction.parties.begin(), prediction.parties.end());
       for (const ObjectId party : prediction.parties)
-        request_party(actor, backlog, prediction, party, now);
+        request_party(actor, backlog, prediction, party);
     }
     std::erase_if(backlog.requests,
                   [&](const auto& pair) { return !parties.contains(pair.first.first); });
@@ -129,7 +129,7 @@ void TargetPrefetcher::predict_parties(ObjectId actor, Backlog& backlog) {
 }
 
 void TargetPrefetcher::request_party(ObjectId actor, Backlog& backlog, const Prediction& prediction,
-                                     ObjectId party, Instant now) {
+                                     ObjectId party) {
   const bool is_script = prediction.parsed.action.has_script();
   const RequestKey key{party, is_script || prediction.parsed.reach != game::Reach::remote};
   if (writer_.is_available(party)) {
@@ -140,9 +140,10 @@ void TargetPrefetcher::request_party(ObjectId actor, Backlog& backlog, const Pre
       writer_.get_creation_gate().blocks_target_request(party)) {
     return;
   }
-  auto& [request, send_time] = backlog.requests[key];
-  if (request.request_number() == 0) {
-    request.set_request_number(++context_.target_request_count);
+  auto& [request, sender] = backlog.requests[key];
+  if (sender == nullptr) {
+    sender = std::make_unique<TargetRequester::Request>(context_.targets,
+                                                        TargetRequester::Priority::background);
     request.set_actor(to_number(actor));
     request.set_borrower(to_number(actor));
     request.set_target(to_number(party));
@@ -151,14 +152,8 @@ void TargetPrefetcher::request_party(ObjectId actor, Backlog& backlog, const Pre
     request.set_priority(to_microseconds(context_.get_world_time()));
     request.set_is_prefetch(true);
     request.set_keeps_actor(true);
-  } else if (now - send_time <
-             context_.scale_request_interval(input_timing.prefetch_request_interval)) {
-    return;
   }
-  send_time = now;
-  proto::ToReplica message;
-  *message.mutable_target_request() = request;
-  context_.outbox.send_request(message);
+  sender->ensure_attempt(request);
 }
 
 }  // namespace nimbara::simulation

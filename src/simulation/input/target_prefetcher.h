@@ -41,8 +41,8 @@ class TargetPrefetcher {
     bool is_final = true;  // Otherwise a run with all of `parties` may find a further one.
   };
   struct Request {
-    proto::TargetRequest message;
-    Instant send_time;
+    proto::TargetRequest contents;
+    std::unique_ptr<TargetRequester::Request> sender;
   };
   using RequestKey = std::pair<ObjectId, bool>;  // The target, and needs_colocation.
   struct Backlog {
@@ -57,8 +57,8 @@ class TargetPrefetcher {
   };
 
   void predict_parties(ObjectId actor, Backlog& backlog);
-  void request_party(ObjectId actor, Backlog& backlog, const Prediction& prediction, ObjectId party,
-                     Instant now);
+  void request_party(ObjectId actor, Backlog& backlog, const Prediction& prediction,
+                     ObjectId party);
 
   SessionContext& context_;
   PartitionWriter& writer_;

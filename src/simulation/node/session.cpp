@@ -38,6 +38,7 @@ void Session::suspend() {
 void Session::resume(const proto::Attached& attached) {
   context_.outbox.resume(Sequence{attached.last_sequence()});
   context_.queries.resend_requests();
+  context_.targets.resend_requests();
   context_.restrictions = attached.restrictions();
   context_.profiler.repeat_profiles();
   context_.world_field_versions.repeat_request(context_.outbox);
@@ -142,6 +143,7 @@ Instant Session::poll() {
   for (auto& [id, partition] : partitions_) deadline = std::min(deadline, partition.poll());
   std::erase_if(partitions_, [](const auto& entry) { return entry.second.is_obsolete(); });
   deadline = std::min(deadline, context_.queries.poll(context_.environment.get_time()));
+  deadline = std::min(deadline, context_.targets.poll());
   edit_progress_.poll();
   context_.outbox.flush_returned_inputs();
   run_script_slice();
@@ -246,6 +248,7 @@ void Session::handle_input(proto::Input& input) {
 }
 
 void Session::handle_target_reply(const proto::TargetReply& reply) {
+  if (!context_.targets.handle_reply(reply)) return;
   for (auto& [id, partition] : partitions_) {
     if (partition.handle_target_reply(reply)) return;
   }

@@ -218,7 +218,7 @@ void ScriptJob::start_waiting(std::vector<ObjectId> parties) {
   next_member_ids_.clear();
   member_reader_.reservation_end_time = request_time_ + member_reservation_duration;
   reservations.add_reader(member_reader_, request_time_);
-  request_number_ = ++context_.target_request_count;
+  target_request_.reset();
   submit_query();
 }
 
@@ -311,7 +311,9 @@ bool ScriptJob::has_refused_loan() const {
 
 bool ScriptJob::handle_target_reply(const proto::TargetReply& reply) {
   const auto* target = std::get_if<ObjectId>(&request_);
-  if (target == nullptr || reply.request_number() != request_number_) return false;
+  if (target == nullptr || !target_request_ ||
+      reply.request_number() != target_request_->get_number())
+    return false;
   reply_statuses_[*target] = reply.status();
   return true;
 }
@@ -349,9 +351,8 @@ void ScriptJob::send_request() {
   const auto* search = std::get_if<GhostSearch>(&request_);
   const auto* target = search != nullptr ? &search->awaited_root : std::get_if<ObjectId>(&request_);
   if (target == nullptr || (search != nullptr && *target == ObjectId{})) return;
-  request_time_ = poll_time_ - poll_interval + context_.scale_request_interval(poll_interval);
-  proto::ToReplica message;
-  proto::TargetRequest& request = *message.mutable_target_request();
+  request_time_ = poll_time_;
+  proto::TargetRequest request;
   CreationGate& gate = writer_.get_creation_gate();
   if (gate.has_root(pin_.root)) {
     *request.mutable_creation_wait() = gate.describe_wait(pin_.root, *target);
@@ -360,13 +361,15 @@ void ScriptJob::send_request() {
   if (gate.blocks_target_request(*target)) return;
   request.set_actor(to_number(pin_.root));
   request.set_borrower(to_number(pin_.root));
-  request.set_request_number(request_number_);
   request.set_target(to_number(*target));
   request.set_needs_colocation(true);
   request.set_pulls_target(true);
   request.set_needs_stopped_loan(pin_.stopped_root_ids.contains(*target));
   request.set_priority(pin_.priority);
-  context_.outbox.send_request(message);
+  using enum TargetRequester::Priority;
+  if (!target_request_)
+    target_request_.emplace(context_.targets, is_background() ? background : player);
+  target_request_->ensure_attempt(request);
 }
 
 }  // namespace nimbara::simulation

@@ -84,10 +84,10 @@ class ScriptJob final : public script::Host {
   void record_failed_commit() { has_commit_failed_ = true; }
   // Call it after a run that must be repeated, outside any transaction.
   void start_waiting(std::vector<ObjectId> parties);
-  // Sends the request for an object, if there is one. `poll` repeats it.
+  // Sends the request for an object, if there is one. `poll` renews it after each reply.
   void send_request();
   [[nodiscard]] bool is_answered();
-  // Returns whether a run would get further. If not, repeats the request when that is due.
+  // Returns whether a run would get further. If not, renews the request when that is due.
   [[nodiscard]] bool poll();
   [[nodiscard]] Instant get_poll_time() const { return poll_time_; }
   [[nodiscard]] bool has_timed_out() const;
@@ -161,8 +161,8 @@ class ScriptJob final : public script::Host {
   std::unique_ptr<QueryScheduler::Request> submitted_query_;
 
   std::variant<ObjectId, QueryRequest, GhostSearch, DefinitionRequest, Condition> request_;
-  std::uint64_t request_number_ = 0;  // As in TargetRequest.
-  Instant request_time_;              // The time of the next repetition.
+  std::optional<TargetRequester::Request> target_request_;  // For the latest run.
+  Instant request_time_;                                    // The time of the next send_request.
   Instant poll_time_;
 };
 

@@ -11,6 +11,7 @@
 #include "simulation/writer/outbox.h"
 #include "simulation/writer/query_scheduler.h"
 #include "simulation/writer/script_library.h"
+#include "simulation/writer/target_requester.h"
 
 namespace nimbara::simulation {
 
@@ -18,10 +19,6 @@ class GhostFeed;
 class PartitionWriter;
 
 struct SessionContext {
-  // Repetitions would add to the load of a leader that has yet to read the first request.
-  [[nodiscard]] Duration scale_request_interval(Duration interval) const {
-    return is_log_late() ? std::clamp<Duration>(log_delay / 4, interval, 250ms) : interval;
-  }
   [[nodiscard]] bool is_log_late() const { return log_delay >= 250ms; }
   Environment& environment;
   const WorldClock& clock;
@@ -42,7 +39,7 @@ struct SessionContext {
   bool has_stopped_shard = false;         // Likewise.
   Duration log_delay{};        // StepWindow::get_log_delay of the partition that was polled last.
   int notice_batch_count = 0;  // As in SimulationNodeOptions.
-  std::uint64_t target_request_count = 0;
+  TargetRequester targets{environment, outbox};
   Duration step_duration = Duration{1s} / std::max(1U, definition.tick_hz());
   proto::PartitionMap map;
   proto::GrowthRestrictions restrictions;
