@@ -72,6 +72,10 @@ class FeedSubscription {
   [[nodiscard]] bool is_synchronized() const {
     return reset_request_ != 0 && answered_request_ >= synchronizing_request_;
   }
+  // Differs after each resubscribe, and is 0 unless is_synchronized.
+  [[nodiscard]] std::uint64_t get_synchronization_number() const {
+    return is_synchronized() ? synchronizing_request_ : 0;
+  }
   // Returns false for an update that must be ignored.
   [[nodiscard]] bool accept_update(const proto::FeedUpdate& update);
   // These three describe the latest accepted update. The slices refer to its bytes.

@@ -57,8 +57,7 @@ void LogDispatcher::handle_message(ShardFeed& feed, ConnectionId connection,
     feeds.trails.handle_reply(message->trail_reply(), now);
     feeds.send_trail_requests(now);
   }
-  if (message->has_locate_reply())
-    feeds.world.get_mirror().handle_locate_reply(feed.shard, message->locate_reply());
+  feeds.world.get_mirror().handle_message(feed.shard, *message);
 }
 
 void LogDispatcher::apply_held_update() {

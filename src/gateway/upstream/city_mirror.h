@@ -27,8 +27,9 @@ class CityMirror {
 
   // Returns false if the update is ignored.
   bool apply_update(ShardFeed& feed, const proto::FeedUpdate& update);
-  void handle_locate_reply(ShardId shard, const proto::LocateReply& reply) {
-    locator_.handle_locate_reply(shard, reply);
+  // See ObjectLocator::handle_message.
+  void handle_message(ShardId shard, const proto::FromReplica& message) {
+    locator_.handle_message(shard, message);
   }
   [[nodiscard]] std::set<ObjectId> take_arrived_holders() {
     return locator_.take_arrived_holders();

@@ -1,10 +1,10 @@
 // The feeds of several shards have no common order. The gateway handles each order as follows:
 // - If the import arrives before the seal, it takes the new copy, and ignores the rest of the old
 //   shard's changes to it.
-// - If the seal arrives first, it keeps the group in view, unchanged, until the import. After 150
-//   ms it asks the destination with `LocateRequest`, and drops the group if it has arrived outside
-//   the gateway's topics. Repetitions also ask the source, which can tell that the root was deleted
-//   since.
+// - If the seal arrives first, it keeps the group in view, unchanged, until the destination's feed
+//   reports the import. If that brings no copy, it asks the destination with `LocateRequest`, and
+//   drops the group if it has arrived outside the gateway's topics. Later rounds also ask the
+//   source, which can tell that the root was deleted since.
 // - If a teleport seals the group, it gets the new position with the seal. It keeps the group as
 //   above if that cell is subscribed, and drops it otherwise.
 // - If a root is lent, it keeps the contents until the loan is back. If a feed reset or a change of
@@ -35,18 +35,10 @@ namespace nimbara::gateway {
 namespace {
 
 // A move between shards normally ends sooner, so most departures cost no request.
-constexpr Duration locate_interval = 150ms;
+constexpr Duration check_interval = 150ms;
+// The interval after a round that decides nothing doubles this often.
+constexpr int max_doubling_count = 4;
 constexpr Duration stall_check_interval = 40ms;
-// Nearly all holders of a stalled shard are still there.
-constexpr Duration stalled_locate_interval = 1s;
-
-void send_locate_request(ObjectId id, ShardFeed& feed) {
-  if (!feed.subscription.is_synchronized()) return;
-  proto::ToReplica message;
-  message.mutable_locate_request()->set_object(to_number(id));
-  feed.subscription.flush_subscriptions();
-  feed.link.send(message);
-}
 
 }  // namespace
 
@@ -64,14 +56,22 @@ ShardId ObjectLocator::locate_holder(ObjectId holder, std::optional<ShardId> lik
   return shard;
 }
 
+void ObjectLocator::handle_message(ShardId shard, const proto::FromReplica& message) {
+  if (message.has_locate_reply()) handle_locate_reply(shard, message.locate_reply());
+  if (message.has_dropped_replies()) requests_.restart_destination(shard);
+  if (!message.has_holder_locations()) return;
+  if (ShardId{message.holder_locations().shard()} == shard) holder_searches_.handle_answer(shard);
+  handle_holder_locations(message.holder_locations());
+}
+
 // The reply may precede the answer for a cell that was added after the request. So the lack of an
 // upsert proves nothing, and only the reported pose tells whether a topic will bring the root.
 void ObjectLocator::handle_locate_reply(ShardId shard, const proto::LocateReply& reply) {
   const ObjectId id{reply.object()};
-  // A new leader may answer before it has the subscription.
   if (!links_.find_feed(shard)->subscription.is_synchronized()) return;
   const auto entry = searches_.find(id);
-  if (entry == searches_.end()) return detach_if_outdated(id, reply);
+  if (entry == searches_.end()) return;
+  requests_.remove_request({id, shard});
   if (shard == get_home_shard(links_.get_layout(), id))
     entry->second.is_nonexistent = !reply.has_shard();
   const Search search = entry->second;
@@ -92,29 +92,48 @@ void ObjectLocator::handle_locate_reply(ShardId shard, const proto::LocateReply&
   }
 }
 
+void ObjectLocator::handle_holder_locations(const proto::HolderLocations& locations) {
+  const ShardId shard{locations.shard()};
+  if (!links_.has_shard(shard)) return;
+  for (const proto::Fence& holder : locations.holders()) {
+    const ObjectId id{holder.object()};
+    const Epoch epoch{holder.epoch()};
+    const auto search = searches_.find(id);
+    if (search == searches_.end()) {
+      detach_if_outdated(id, shard, epoch);
+    } else if (epoch >= search->second.epoch && shard != search->second.shard) {
+      start_search(id, {shard, epoch, now_, shard});
+    }
+  }
+}
+
 void ObjectLocator::poll(Instant now) {
   now_ = now;
   if (now >= stall_check_time_) search_stalled_holders();
-  if (now < search_time_) return;
+  if (now >= search_time_) check_searches();
+  send_due_requests();
+}
+
+void ObjectLocator::check_searches() {
   search_time_ = Instant::max();
   std::vector<ObjectId> abandoned_ids;
   for (auto& [id, search] : searches_) {
-    if (now >= search.request_time) {
-      search.request_time = now + locate_interval;
+    if (now_ >= search.check_time) {
+      search.check_time = now_ + check_interval;
       is_search_needed(id, search.shard) || may_be_linked(id, search.companion)
-          ? send_locate_requests(id, search)
+          ? start_round_if_due(id, search)
           : abandoned_ids.push_back(id);
     }
-    search_time_ = std::min(search_time_, search.request_time);
+    search_time_ = std::min(search_time_, search.check_time);
   }
   for (const ObjectId id : abandoned_ids) {
-    searches_.erase(id);
+    end_search(id);
     store_.drop_object(id);
   }
 }
 
 void ObjectLocator::handle_arrival(ObjectId id, ShardId shard) {
-  searches_.erase(id);
+  end_search(id);
   if (!router_.has_holder(id)) return;
   router_.route_holder(id, shard);
   arrivals_.insert(id);
@@ -168,15 +187,15 @@ bool ObjectLocator::may_be_linked(ObjectId id, ObjectId companion) const {
 
 void ObjectLocator::follow_departure(ObjectId id, const MergedStore::Departure& departure,
                                      ObjectId companion) {
-  const Duration delay = departure.epoch != Epoch{} ? locate_interval : Duration{};
-  start_search(
-      id, {departure.destination, departure.epoch, links_.get_time() + delay, departure.source});
+  const Duration delay = departure.epoch != Epoch{} ? check_interval : Duration{};
+  start_search(id, {departure.destination, departure.epoch, links_.get_time() + delay,
+                    departure.source, departure.sequence});
   searches_.at(id).companion = companion;
 }
 
 void ObjectLocator::handle_removal(ObjectId id) {
   if (!router_.has_holder(id)) {
-    searches_.erase(id);
+    end_search(id);
   } else if (!searches_.contains(id)) {
     start_search(id, {router_.get_holder_shard(id)});
   }
@@ -191,10 +210,17 @@ bool ObjectLocator::should_retain_root(const Object& root, ShardId shard) const 
 }
 
 void ObjectLocator::start_search(ObjectId id, const Search& search) {
+  end_search(id);
   Search& stored = searches_[id] = search;
   if (!links_.has_shard(stored.shard)) stored.shard = ShardId{};
-  search_time_ = std::min(search_time_, search.request_time);
+  search_time_ = std::min(search_time_, search.check_time);
   router_.route_holder(id, stored.shard);
+}
+
+void ObjectLocator::end_search(ObjectId id) {
+  const auto search = searches_.extract(id);
+  if (!search) return;
+  for (const ShardId shard : search.mapped().asked_shards) requests_.remove_request({id, shard});
 }
 
 bool ObjectLocator::is_cell_subscribed(ObjectId id, ShardId shard) const {
@@ -206,55 +232,71 @@ bool ObjectLocator::is_search_needed(ObjectId id, ShardId shard) const {
   return router_.has_holder(id) || is_cell_subscribed(id, shard);
 }
 
-// The trail of a holder may lead through a shard that is down, so a repetition asks every link.
-void ObjectLocator::send_locate_requests(ObjectId id, Search& search) {
-  const ShardFeed* first = links_.find_feed(search.shard);
-  if (first != nullptr && !first->subscription.is_synchronized() && !first->monitor.is_stalled()) {
-    search.request_time = now_;  // The link is new, so the next poll tries again.
-    return;
+// A forced recovery may lose the seal that a holder waits for, and only a holder's search outlasts
+// that.
+void ObjectLocator::start_round_if_due(ObjectId id, Search& search) {
+  const bool is_holder = router_.has_holder(id);
+  const ShardFeed* feed = links_.find_feed(search.shard);
+  const bool awaits_import =
+      !is_holder && feed != nullptr && search.former_shard &&
+      !feed->subscription.has_imported_group(*search.former_shard, search.awaited_sequence);
+  if (now_ < search.round_time || awaits_import) return;
+  std::vector shards{search.shard};
+  if (search.round_count > 0 && search.former_shard) shards.push_back(*search.former_shard);
+  if (search.round_count > 0 && is_holder)
+    shards.push_back(get_home_shard(links_.get_layout(), id));
+  for (const ShardId shard : shards) {
+    search.asked_shards.insert(shard);
+    requests_.add_request({id, shard}, shard);
   }
-  const bool is_repeated = std::exchange(search.is_repeated, true);
-  for (auto& [shard, feed] : links_.get_feeds()) {
-    const bool is_asked = shard == search.shard ||
-                          (is_repeated && (shard == search.former_shard || router_.has_holder(id)));
-    if (is_asked) send_locate_request(id, feed);
+  search.round_time =
+      now_ + check_interval * (1 << std::min(search.round_count++, max_doubling_count));
+}
+
+// A new leader may answer before it has the subscription, so requests wait for its feed.
+void ObjectLocator::send_due_requests() {
+  for (const auto& [shard, feed] : links_.get_feeds()) {
+    const std::uint64_t synchronization = feed.subscription.get_synchronization_number();
+    if (std::exchange(synchronizations_[shard], synchronization) != synchronization &&
+        synchronization != 0)
+      requests_.restart_destination(shard);
+  }
+  for (const auto& request : requests_.take_due_requests(now_)) {
+    const auto feed = links_.get_feeds().find(request.destination);
+    if (feed == links_.get_feeds().end() || !feed->second.subscription.is_synchronized()) continue;
+    proto::ToReplica message;
+    message.mutable_locate_request()->set_object(to_number(request.key.first));
+    feed->second.subscription.flush_subscriptions();
+    feed->second.link.send(message);
   }
 }
 
-// A stalled feed can't report that a holder has left, and the holder may be in any shard.
+// The trail of a holder may lead through a shard that is down, and the holder may be in any other.
 void ObjectLocator::search_stalled_holders() {
   stall_check_time_ = now_ + stall_check_interval;
-  boost::unordered::erase_if(stalled_request_times_,
-                             [&](const auto& entry) { return now_ >= entry.second; });
+  std::vector<HolderSearchSender::Holder> holders;
   for (const auto& [shard, feed] : links_.get_feeds()) {
-    if (!feed.monitor.is_stalled()) continue;
+    if (!feed.monitor.is_silent()) continue;
     for (const ObjectId id : router_.collect_holders(shard)) {
-      if (!stalled_request_times_.contains(id)) ask_all_shards(id);
+      if (const auto search = searches_.find(id); search != searches_.end()) {
+        holders.push_back({id, search->second.epoch});
+      } else if (const Object* root = get_store().find(id);
+                 root != nullptr && feed.monitor.is_stalled()) {
+        holders.push_back({id, get_successor(root->epoch)});
+      }
     }
   }
-}
-
-void ObjectLocator::ask_all_shards(ObjectId id) {
-  bool has_new_link = false;
-  for (ShardId shard{}; links_.has_shard(shard); shard = get_successor(shard)) {
-    ShardFeed& feed = links_.open_feed(shard);
-    if (feed.monitor.is_stalled()) continue;
-    has_new_link |= !feed.subscription.is_synchronized();
-    send_locate_request(id, feed);
-  }
-  stalled_request_times_[id] = now_ + (has_new_link ? locate_interval : stalled_locate_interval);
+  holder_searches_.search_holders(holders, now_);
 }
 
 // The epochs of earlier stays are lower than that of the stored copy.
-void ObjectLocator::detach_if_outdated(ObjectId id, const proto::LocateReply& reply) {
+void ObjectLocator::detach_if_outdated(ObjectId id, ShardId shard, Epoch epoch) {
   const Object* root = get_store().find(id);
-  if (root == nullptr || !root->is_root() || !router_.has_holder(id) || !reply.has_shard() ||
-      Epoch{reply.epoch()} <= root->epoch) {
+  if (root == nullptr || !root->is_root() || !router_.has_holder(id) || epoch <= root->epoch)
     return;
-  }
   const ShardId source = router_.get_holder_shard(id);
-  if (ShardId{reply.shard()} == source || !links_.find_feed(source)->monitor.is_stalled()) return;
-  store_.detach_root(*root, {source, ShardId{reply.shard()}, Epoch{reply.epoch()}});
+  if (shard == source || !links_.find_feed(source)->monitor.is_stalled()) return;
+  store_.detach_root(*root, {source, shard, epoch});
 }
 
 }  // namespace nimbara::gateway

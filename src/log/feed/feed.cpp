@@ -126,6 +126,8 @@ void Feed::handle_event(OrderedReply reply) {
     reply.channel->flush_messages();
   } else if (entry->second.is_synchronized && entry->second.waiting_requests.empty()) {
     entry->second.sender.send_message(std::move(reply.bytes));
+  } else {
+    entry->second.has_dropped_replies = true;
   }
 }
 
@@ -187,6 +189,12 @@ void Feed::answer_requests(Subscriber& subscriber) {
   if (subscriber.copies.get_purpose() == Purpose::topic_change &&
       (requests.empty() || !subscriber.is_synchronized)) {
     subscriber.copies.discard_copy();
+  }
+  if (subscriber.is_synchronized && requests.empty() &&
+      std::exchange(subscriber.has_dropped_replies, false)) {
+    proto::FromReplica message;
+    message.set_has_dropped_replies(true);
+    subscriber.sender.send_message(message.SerializeAsString());
   }
 }
 

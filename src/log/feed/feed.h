@@ -52,7 +52,8 @@ class Feed {
     std::optional<LogIndex> replay_index;
     bool is_refused = false;  // It gets nothing more, and its connection is about to end.
     bool has_update_in_slot = false;
-    bool needs_definition = true;  // A node gets it with its session instead.
+    bool has_dropped_replies = false;  // And has not been told so.
+    bool needs_definition = true;      // A node gets it with its session instead.
     // The queue limit excludes it: the largest snapshot from the latest reset on.
     std::size_t snapshot_byte_count = 0;
     std::optional<EventCursors> event_cursors;  // The cursors of a gateway.

@@ -68,7 +68,8 @@ struct SubscriptionRequest {
   std::optional<TopicContents> contents;
 };
 
-// A message that must follow the updates up to its state. A subscriber that is behind gets none.
+// A message that must follow the updates up to its state. A subscriber that is behind gets
+// FromReplica.has_dropped_replies instead, once it has caught up.
 struct OrderedReply {
   ConnectionId connection{};
   std::shared_ptr<SharedConnection> channel;

@@ -58,6 +58,8 @@ Dependency classify_message(const proto::ShardMessage& message, const ShardMetad
     case kRestrictions:
     case kLocationQuery:
     case kExistenceQuery:
+    case kHolderSearch:
+    case kHolderLocations:
     case kSlotQuery:
     case kChunkRequest:
     case kChunkReply:

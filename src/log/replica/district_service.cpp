@@ -21,6 +21,7 @@ DistrictService::DistrictService(Environment& environment, const Authority& auth
       outbox_(authority, links_, proposer, trails),
       searcher_(environment, authority, links_, proposer),
       targets_(environment, authority, sessions, waker, router, links_, dial_queue_, proposer),
+      holder_searches_(authority, peers, links_, dial_queue_),
       keys_(authority, peers, links_, proposer),
       claims_(authority, searcher_, proposer),
       fences_(authority, links_, proposer),
@@ -46,6 +47,10 @@ void DistrictService::handle_target_request(const Request& request) {
   const SessionId session = sessions_.get_session(request.connection);
   if (!sessions_.is_attached(session)) return;
   targets_.handle_request(session, request.message.target_request());
+}
+
+void DistrictService::handle_holder_search(const Request& request) {
+  holder_searches_.handle_gateway_search(request.connection, request.message.holder_search());
 }
 
 void DistrictService::handle_key_request(const Request& request) {
@@ -107,6 +112,8 @@ void DistrictService::handle_link_message(ConnectionId connection, std::string_v
     keys_.handle_answer(answer->key_answer());
   } else if (answer->has_location_answer()) {
     locator_.handle_answer(ShardId{answer->source_shard()}, answer->location_answer());
+  } else if (answer->has_holder_locations()) {
+    holder_searches_.handle_answer(ShardId{answer->source_shard()}, answer->holder_locations());
   } else if (answer->has_existence_answer()) {
     searcher_.handle_answer(ShardId{answer->source_shard()}, answer->existence_answer());
   } else if (answer->has_shard_page()) {
@@ -199,6 +206,8 @@ void DistrictService::handle_shard_request(ConnectionId connection, proto::Shard
     keys_.handle_request({connection, source}, request.key_request());
   } else if (request.has_location_query()) {
     locator_.handle_query(connection, source, request.location_query());
+  } else if (request.has_holder_search()) {
+    holder_searches_.handle_shard_search(connection, source, request.holder_search());
   } else if (request.has_existence_query()) {
     searcher_.handle_query(connection, source, request.existence_query());
   } else if (request.has_index_request()) {

@@ -10,6 +10,7 @@
 #include "log/districts/definition_sync.h"
 #include "log/districts/event_barrier_service.h"
 #include "log/districts/event_relay.h"
+#include "log/districts/holder_search_relay.h"
 #include "log/districts/import_receiver.h"
 #include "log/districts/outbox_sender.h"
 #include "log/districts/restriction_relay.h"
@@ -39,6 +40,7 @@ class DistrictService {
   // request_table.cpp names the type of each request.
   void handle_attach(const Request& request);
   void handle_target_request(const Request& request);
+  void handle_holder_search(const Request& request);
   void handle_key_request(const Request& request);
   void handle_index_request(const Request& request);
   void handle_world_field_version_request(const Request& request);
@@ -76,6 +78,7 @@ class DistrictService {
   TargetLocator locator_{environment_, authority_, links_};
   ObjectSearcher searcher_;
   TargetResolver targets_;
+  HolderSearchRelay holder_searches_;
   KeyDirectory keys_;
   KeyClaimDecider claims_;
   FenceResponder fences_;

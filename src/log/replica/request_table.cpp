@@ -64,6 +64,7 @@ constexpr RequestType request_types[]{
 
     {kAttach, nodes, &DistrictService::handle_attach, Admission::as_proposal},
     {kTargetRequest, nodes, &DistrictService::handle_target_request},
+    {kHolderSearch, gateways, &DistrictService::handle_holder_search},
     {kIndexRequest, nodes, &DistrictService::handle_index_request},
     {kWorldFieldVersionRequest, nodes, &DistrictService::handle_world_field_version_request},
     {kEventBarrierRequest, nodes, &DistrictService::handle_event_barrier_request},

@@ -265,7 +265,7 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
                            std::move(*request.message.mutable_subscribe()));
   }
 
-  // A LocateReply must follow the feed's updates up to its state. The peer repeats the request.
+  // A LocateReply must follow the feed's updates up to its state.
   void handle_locate_request(const Request& request) override {
     if (!leader_) return;
     proto::FromReplica reply;
@@ -274,7 +274,7 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
     feed_.send_ordered_reply(request.connection, reply);
   }
 
-  // Only the leader has the current world time. The gateway repeats an unanswered request.
+  // Only the leader has the current world time.
   void handle_trail_request(const Request& request) override {
     if (!leader_) return;
     proto::FromReplica reply;

@@ -154,6 +154,7 @@ void FakeLeader::handle_target_request(SessionId session, const proto::TargetReq
   proto::TargetReply& reply = *message.mutable_target_reply();
   reply.set_actor(request.borrower() != 0 ? request.borrower() : request.actor());
   reply.set_request_number(request.request_number());
+  reply.set_attempt(request.attempt());
   if (target == nullptr || !target->is_root() ||
       (request.needs_colocation() && target->layers == 0)) {
     reply.set_status(proto::TargetReply::STATUS_MISSING);
