@@ -28,6 +28,13 @@ DistrictFixture::DistrictFixture(std::uint64_t seed) : GatewayFixture(seed) {
   for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
     definition.set_shard(shard);
     get_shard(shard).definition = definition;
+    get_shard(shard).list_running_shards = [this] {
+      std::vector<const FakeLog*> shards;
+      for (const SimulatedHost* host : shard_hosts_) {
+        if (const FakeLog* log = host->get_process<FakeLog>()) shards.push_back(log);
+      }
+      return shards;
+    };
   }
 }
 

@@ -408,14 +408,54 @@ TEST_F(DistrictTest, SealedObjectLeavesViewWhenItsTombstonesAreRemoved) {
   add_gateway();
   const ObjectId prop = get_log().add_object(proto::KIND_PROP, make_pose(1, 0));
   Player& player = log_in_at("a", make_pose(-5, 0), 0);
-  std::ignore = get_log().seal_group(prop, ShardId{1});
+  FakeTransit transit = get_log().seal_group(prop, ShardId{1});
   cluster_.run_for(1s);
   ASSERT_NE(player.get_client().find_object(prop), nullptr);
 
+  transit.objects.back().pose = make_pose(3'000, 0);
+  get_shard(1).import_group(transit);
+  get_shard(1).delete_object(prop);
   get_log().remove_tombstone(prop);
   cluster_.run_for(500ms);
 
   EXPECT_EQ(player.get_client().find_object(prop), nullptr);
+}
+
+TEST_F(DistrictTest, SealedObjectsCostOneRequestEachAfterTheirImport) {
+  add_gateway();
+  std::vector<ObjectId> props(20);
+  for (ObjectId& prop : props) prop = get_log().add_object(proto::KIND_PROP, make_pose(1, 0));
+  const Player& player = log_in_at("a", make_pose(-5, 0), 0);
+  const auto count_requests = [&] {
+    return get_log().locate_request_count + get_shard(1).locate_request_count;
+  };
+  const std::size_t login_request_count = count_requests();
+  std::vector<FakeTransit> transits;
+  transits.reserve(props.size());
+  for (const ObjectId prop : props) transits.push_back(get_log().seal_group(prop, ShardId{1}));
+  cluster_.run_for(5s);
+  EXPECT_EQ(count_requests(), login_request_count);
+
+  for (FakeTransit& transit : transits) {
+    transit.objects.back().pose = make_pose(3'000, 0);
+    get_shard(1).import_group(transit);
+  }
+  cluster_.run_for(500ms);
+
+  EXPECT_EQ(count_requests(), login_request_count + props.size());
+  for (const ObjectId prop : props) EXPECT_EQ(player.get_client().find_object(prop), nullptr);
+}
+
+TEST_F(DistrictTest, StalledShardCostsOneSearchPerSecondAndNoFurtherLink) {
+  const SimulatedHost& gateway = add_gateway();
+  for (int index = 0; index < 10; ++index) log_in_at(std::to_string(index), make_pose(-5, 0), 0);
+  const std::size_t login_request_count = get_shard(1).locate_request_count;
+  cluster_.get_network().block(log_host_, gateway);
+  cluster_.run_for(5s);
+
+  EXPECT_THAT(get_shard(1).holder_search_count, testing::AllOf(testing::Ge(3U), testing::Le(5U)));
+  EXPECT_EQ(get_shard(1).locate_request_count, login_request_count);
+  EXPECT_EQ(get_shard(2).get_connection_count(), 0U);
 }
 
 TEST_F(DistrictTest, SilentShardStallsOnlyItsOwnObjects) {

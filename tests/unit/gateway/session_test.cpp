@@ -84,8 +84,27 @@ TEST_F(SessionTest, ResendsLostInputs) {
   EXPECT_TRUE(player.result_sequences.empty());
   get_log().drops_inputs = false;
   cluster_.run_for(200ms);
-  EXPECT_THAT(player.result_sequences, ElementsAre(1, 2, 3));
   EXPECT_EQ(player.get_client().get_private_state().last_move_sequence, 1U);
+  cluster_.run_for(1500ms);
+  EXPECT_THAT(player.result_sequences, ElementsAre(1, 2, 3));
+}
+
+TEST_F(SessionTest, UnappliedActionIsRepeatedWithBackoffAndAtOnceForANewLeader) {
+  const Player& player = log_in("ada");
+  get_log().drops_inputs = true;
+  send_actions(player, 1);
+  cluster_.run_for(5s);
+  const auto count_actions = [&] {
+    return std::ranges::count_if(get_log().received_inputs, &proto::Input::has_action);
+  };
+  const auto action_count = count_actions();
+  EXPECT_LE(action_count, 7);
+
+  ASSERT_TRUE(cluster_.run_until([&] { return count_actions() > action_count; }, 2s));
+  get_log().drops_inputs = false;
+  get_log().start_term();
+  cluster_.run_for(200ms);
+  EXPECT_THAT(player.result_sequences, ElementsAre(1));
 }
 
 TEST_F(SessionTest, RefusesActionsAboveRateLimitAtOnce) {

@@ -163,10 +163,11 @@ TEST_F(UnansweredDistrictCellTest, LocateReplyFromBeforeASubscriptionRemovesNoth
   const Player& viewer = log_in_at("a", make_pose(-1, 64), 0);
   const Client& client = viewer.get_client();
   shard_hosts_[1]->network_delay = {600ms, 600ms};
-  get_shard(1).edit_object(place_object(prop, 1), [](Object& object, proto::ObjectData&) {
-    object.pose = make_pose(1, 280);
-  });
-  ASSERT_TRUE(cluster_.run_until([&] { return get_shard(1).locate_request_count > 0; }, 1s));
+  FakeTransit transit = get_log().seal_group(prop, ShardId{1});
+  transit.objects.back().pose = make_pose(1, 280);
+  transit.objects.back().tick = get_successor(transit.objects.back().tick);
+  get_shard(1).import_group(transit);
+  ASSERT_TRUE(cluster_.run_until([&] { return get_shard(1).locate_request_count > 0; }, 2s));
 
   cluster_.run_for(100ms);
   get_log().edit_object(client.get_character(), [](Object& object, proto::ObjectData&) {

@@ -35,19 +35,20 @@ TEST_F(ShardTest, AnswersAClaimOnceItIsSavedAndALookupAtOnce) {
   commit_record(make_batch(
       2,
       {fmt::format("begin_key_claim {{ object: 11 claim {{ id: {} key: 'phone:1' }} }}", claim)}));
-  take_replies(west);
+  const auto is_reply = has_fields(fmt::format("key_reply {{ object: 11 claim: {} }}", claim));
+  EXPECT_THAT(take_replies(west), testing::Contains(is_reply));
   send_text(west, request);
 
-  EXPECT_THAT(take_replies(west),
-              ElementsAre(has_fields(fmt::format("key_reply {{ object: 11 claim: {} }}", claim))));
+  EXPECT_THAT(take_replies(west), ElementsAre(is_reply));
 }
 
 TEST_F(ShardTest, WakesAPulledTargetAndOrdersItToTheActor) {
   const std::string request =
-      "target_request { actor: 2 target: 6 needs_colocation: true pulls_target: true }";
+      "target_request { actor: 2 target: 6 needs_colocation: true pulls_target: true hold_ms: 25 }";
   send_text(west, request);
   commit_proposals();
   take_replies(east);
+  EXPECT_THAT(take_replies(west), ElementsAre(has_fields("target_reply { status: STATUS_RETRY }")));
 
   send_text(west, request);
 

@@ -311,7 +311,7 @@ TEST_F(FeedTest, LocateReplyDoesNotOvertakePausedUpdates) {
 
   environment.queued_byte_counts[gateway] = 0;
   advance_time(50ms);
-  take_replies(gateway);
+  EXPECT_TRUE(take_replies(gateway).back().has_dropped_replies());
   send_text(gateway, "locate_request { object: 1 }");
   EXPECT_THAT(take_replies(gateway), ElementsAre(has_fields("locate_reply { object: 1 }")));
 }

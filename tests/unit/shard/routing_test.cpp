@@ -27,9 +27,10 @@ class RoutingTest : public ShardTest {
     return moves;
   }
   void request_colocation(ConnectionId connection, std::uint64_t actor, std::uint64_t target) {
-    send_text(connection, fmt::format("target_request {{ actor: {} target: {} priority: 8 "
-                                      "needs_colocation: true max_distance: 4096 }}",
-                                      actor, target));
+    send_text(connection,
+              fmt::format("target_request {{ actor: {} target: {} priority: 8 "
+                          "needs_colocation: true max_distance: 4096 attempt: 1 hold_ms: 25 }}",
+                          actor, target));
   }
 };
 
@@ -172,6 +173,32 @@ TEST_F(RoutingTest, RequestThatNeedsNoMoveIsIgnored) {
   request_colocation(west, 5, 1);
   EXPECT_THAT(take_replies(west), IsEmpty());
   EXPECT_THAT(take_replies(east), IsEmpty());
+}
+
+constexpr const char* retry_text = "target_reply { status: STATUS_RETRY attempt: 1 }";
+
+TEST_F(RoutingTest, HoldEndsOnlyOnceTheEarlierRecordsAreApplied) {
+  request_colocation(west, 3, 5);
+  send_text(gateway, "inputs { inputs { character: 6 login { nonce: 1 } } }");
+  ASSERT_EQ(log.proposals.size(), 1U);
+  advance_time(100ms);
+  EXPECT_THAT(take_replies(west), IsEmpty());
+  commit_proposals();
+  EXPECT_THAT(take_replies(west), ElementsAre(has_fields(retry_text)));
+}
+
+TEST_F(RoutingTest, ChangeOfTheTargetEndsAHoldAtOnce) {
+  request_colocation(west, 3, 5);
+  commit_batch(2, {"update { object: 2 pose { position { x: -12000 } } }"});
+  EXPECT_THAT(take_replies(west), testing::Not(testing::Contains(has_fields(retry_text))));
+  commit_batch(3, {"update { object: 5 pose { instance: 1 } }"});
+  EXPECT_THAT(take_replies(west), testing::Contains(has_fields(retry_text)));
+}
+
+TEST_F(RoutingTest, ArrivalOfTheTargetCausesNoFurtherAttempt) {
+  request_colocation(west, 3, 5);
+  commit_handoff(5, 1);
+  EXPECT_THAT(take_replies(west), ElementsAre(has_fields("grant { objects { id: 5 } }")));
 }
 
 TEST_F(RoutingTest, ReportsMissingAndDistantTargets) {

@@ -87,8 +87,12 @@ TEST_F(WaitingHandlerTest, RequestsForObjectsHaveABoundedRate) {
   cluster_.run_for(10s);
   get_leader().target_request_count = 0;
   cluster_.run_for(1s);
-  EXPECT_LE(get_leader().target_request_count, 2 * 256U * 100);
-  get_leader().withholds_target_replies = false;
+  EXPECT_LE(get_leader().target_request_count, 1'024U);
+  run_on_leader([&](FakeLeader& leader) {
+    leader.withholds_target_replies = false;
+    for (const proto::FromReplica& reply : leader.withheld_target_replies)
+      leader.send_to_session(get_session("west"), reply);
+  });
   cluster_.run_for(1s);
   EXPECT_EQ(collect_event_names().size(), timer_count);
 }

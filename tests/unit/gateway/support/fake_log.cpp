@@ -208,6 +208,8 @@ void FakeLog::handle_message(ConnectionId connection, std::string_view bytes) {
     handle_subscribe(connection, message.subscribe());
   } else if (message.has_locate_request()) {
     handle_locate_request(connection, ObjectId{message.locate_request().object()});
+  } else if (message.has_holder_search()) {
+    handle_holder_search(connection, message.holder_search());
   } else if (message.has_account_request()) {
     const std::string& account = message.account_request().account();
     proto::FromReplica reply;
@@ -307,6 +309,22 @@ void FakeLog::handle_locate_request(ConnectionId connection, ObjectId id) {
     reply.set_shard(0);  // The shard in every id.
   }
   environment_.send(connection, message.SerializeAsString());
+}
+
+void FakeLog::handle_holder_search(ConnectionId connection, const proto::HolderSearch& search) {
+  ++holder_search_count;
+  for (const FakeLog* shard : list_running_shards()) {
+    proto::FromReplica message;
+    message.mutable_holder_locations()->set_shard(shard->definition.shard());
+    for (const proto::Fence& holder : search.holders()) {
+      const auto object = shard->objects_.find(ObjectId{holder.object()});
+      if (object == shard->objects_.end() || object->second.epoch < Epoch{holder.epoch()}) continue;
+      proto::Fence& found = *message.mutable_holder_locations()->add_holders();
+      found.set_object(holder.object());
+      found.set_epoch(to_number(object->second.epoch));
+    }
+    environment_.send(connection, message.SerializeAsString());
+  }
 }
 
 void FakeLog::broadcast_update(const proto::FeedUpdate& update) {

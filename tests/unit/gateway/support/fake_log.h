@@ -80,6 +80,9 @@ class FakeLog final : public Process {
   bool sends_move_deadlines = false;
   std::vector<proto::Input> received_inputs;
   std::size_t locate_request_count = 0;
+  std::size_t holder_search_count = 0;
+  // Returns the shards that answer a HolderSearch, including this one.
+  std::function<std::vector<const FakeLog*>()> list_running_shards;
   std::function<void(Tick)> on_step;  // Runs after each step.
 
  private:
@@ -94,6 +97,7 @@ class FakeLog final : public Process {
   void send_status(ConnectionId connection);
   void handle_subscribe(ConnectionId connection, const proto::Subscribe& subscribe);
   void handle_locate_request(ConnectionId connection, ObjectId id);
+  void handle_holder_search(ConnectionId connection, const proto::HolderSearch& search);
   void apply_input(const proto::Input& input);
   void step_objects();
   void send_update(ConnectionId connection, proto::FeedUpdate update);
