@@ -18,7 +18,7 @@ function runCtest() {
   // The timing tests take three cores each, so their total is rounded to a multiple of three.
   const parallelism = testClass === "timing" ? 3 * Math.ceil(coreCount / 3) : 2 * Math.ceil(coreCount / 2);
   const command = ["ctest", "--output-on-failure", "--output-junit", "results.xml", "--parallel", String(parallelism)];
-  if (testClass === "timing") command.unshift(path.resolve("scripts/with_job_slot.sh"), "--all");
+  if (testClass === "timing") command.unshift(path.resolve("scripts/with_job_slot.sh"), "--count", coreCount);
   return spawnSync(command[0], command.slice(1), { cwd: outputDirectory, env, stdio: "inherit" }).status;
 }
 
