@@ -17,23 +17,38 @@ RandomRunResult expect_clean_run(std::uint64_t seed, bool has_users = false) {
   return result;
 }
 
+constexpr std::uint64_t default_random_seed_count = 300;
+constexpr std::uint64_t seed_group_count = 30;
+
+// The parameter is the seed modulo seed_group_count, so that the groups can run in parallel.
+class RandomFaultsSeedTest : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(RandomFaultsSeedTest, ViolateNoPromise) {
+  const std::uint64_t first_seed = read_environment_number("NIMBARA_FIRST_SEED", 1);
+  const std::uint64_t seed_count =
+      read_environment_number("NIMBARA_SEED_COUNT", default_random_seed_count);
+  bool has_seed = false;
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    if (seed % seed_group_count != GetParam()) continue;
+    has_seed = true;
+    expect_clean_run(seed);
+  }
+  if (!has_seed) GTEST_SKIP() << "NIMBARA_SEED_COUNT leaves this group no seed";
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulator, RandomFaultsSeedTest,
+                         testing::Range<std::uint64_t>(0, seed_group_count),
+                         testing::PrintToStringParamName());
+
 // The parameter is the shard count, which selects a third of the seeds.
 class RandomFaultsTest : public testing::TestWithParam<std::size_t> {};
 
-TEST_P(RandomFaultsTest, ViolateNoPromise) {
-  constexpr std::uint64_t default_seed_count = 300;
+// Repeats the runs of RandomFaultsSeedTest until they have saved each kind of event.
+TEST_P(RandomFaultsTest, ExerciseEveryEvent) {
   const std::uint64_t first_seed = read_environment_number("NIMBARA_FIRST_SEED", 1);
   const std::uint64_t seed_count =
-      read_environment_number("NIMBARA_SEED_COUNT", default_seed_count);
-  std::map<std::string, std::size_t> event_counts;
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    if (get_seed_shard_count(seed) != GetParam()) continue;
-    for (const auto& [name, count] : expect_clean_run(seed).event_counts) {
-      event_counts[name] += count;
-    }
-  }
-  fmt::print("the runs with {} shards saved {}\n", GetParam(), event_counts);
-  if (seed_count < default_seed_count) return;
+      read_environment_number("NIMBARA_SEED_COUNT", default_random_seed_count);
+  if (seed_count < default_random_seed_count) GTEST_SKIP() << "NIMBARA_SEED_COUNT is too low";
   std::vector<std::string> names{"handoff",
                                  "takeover",
                                  "change_map",
@@ -63,17 +78,19 @@ TEST_P(RandomFaultsTest, ViolateNoPromise) {
                                "repeated_import", "deletion_notice", "imported_message", "lend",
                                "stopped_loan", "link", "sealing_batch"});
   }
-  for (const std::string& name : names) {
-    EXPECT_GT(event_counts[name], 0U) << name << " is not exercised";
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !names.empty(); ++seed) {
+    if (get_seed_shard_count(seed) != GetParam()) continue;
+    auto event_counts = simulate_random_run(seed).event_counts;
+    std::erase_if(names, [&](const std::string& name) { return event_counts[name] > 0; });
   }
+  EXPECT_THAT(names, testing::IsEmpty()) << "these events are not exercised";
 }
 
 // It has a tenth of the seeds.
 TEST_P(RandomFaultsTest, ViolateNoPromiseWithRacingUsers) {
-  constexpr std::uint64_t default_seed_count = 300;
   const std::uint64_t first_seed = read_environment_number("NIMBARA_FIRST_SEED", 1);
   const std::uint64_t seed_count =
-      read_environment_number("NIMBARA_SEED_COUNT", default_seed_count);
+      read_environment_number("NIMBARA_SEED_COUNT", default_random_seed_count);
   std::map<std::string, std::size_t> event_counts;
   for (std::uint64_t seed = first_seed; seed < first_seed + std::max(seed_count / 10, 3UL);
        ++seed) {
@@ -81,7 +98,7 @@ TEST_P(RandomFaultsTest, ViolateNoPromiseWithRacingUsers) {
     for (const auto& [name, count] : expect_clean_run(seed, /*has_users=*/true).event_counts)
       event_counts[name] += count;
   }
-  if (seed_count < default_seed_count) return;
+  if (seed_count < default_random_seed_count) return;
   for (const char* name : {"erasure", "replacement", "delete_character", "copy_user"})
     EXPECT_GT(event_counts[name], 0U) << name << " is not exercised";
 }

@@ -1,6 +1,6 @@
 # The longest tests start first.
 foreach(shard_count 1 2 4)
-  set_tests_properties(Simulator/RandomFaultsTest.ViolateNoPromise/${shard_count} PROPERTIES COST 100)
+  set_tests_properties(Simulator/RandomFaultsTest.ExerciseEveryEvent/${shard_count} PROPERTIES COST 50)
 endforeach()
 foreach(cpu_percent 50 80)
   set_tests_properties(
