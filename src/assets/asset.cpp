@@ -51,6 +51,8 @@ std::vector<Hash> list_chunks(const proto::WorldDefinition& definition) {
     for (const proto::Asset* asset : {&level.model(), &level.collision(), &level.navmesh()})
       std::ranges::transform(asset->chunk_hashes(), std::back_inserter(hashes), decode_hash);
   }
+  for (const proto::ClientDirectory::File& file : definition.client_directory().files())
+    std::ranges::transform(file.asset().chunk_hashes(), std::back_inserter(hashes), decode_hash);
   for (const proto::Asset& change : definition.pending_changes())
     std::ranges::transform(change.chunk_hashes(), std::back_inserter(hashes), decode_hash);
   std::ranges::sort(hashes);

@@ -13,9 +13,11 @@
 #include "cli/demo_city.h"
 #include "cli/termination_signals.h"
 #include "cli/world_watcher.h"
+#include "net/address.h"
 #include "operations/console/database.h"
 #include "operations/history/service/configuration.h"
 #include "operations/launcher/local_cluster.h"
+#include "operations/map/game_page.h"
 #include "operations/map/live_map.h"
 #include "world/saved_file.h"
 
@@ -202,7 +204,11 @@ void serve_until_signal(LocalCluster& cluster, std::size_t bot_count,
   if (bot_count > 0) bots.emplace(root, bot_count, bot_log_file);
   print_line(fmt::format("Gateways: {}", fmt::join(deployment.gateway_addresses, " ")));
   if (map) print_line("Live map: " + map->get_url());
-  if (map && map->has_play_page()) print_line("Play: " + map->get_url() + "play/");
+  if (map && map->has_play_page()) {
+    print_line("Play: " + map->get_url() + "play/");
+  } else if (!deployment.gateway_addresses.empty()) {
+    print_line("Game page: " + get_game_page_url(deployment.gateway_addresses.front()));
+  }
   if (console_login) print_line(*console_login);
   print_line("Press Ctrl-C to stop.");
   while (!signals.wait_for_signal(supervision_interval)) {
@@ -275,7 +281,7 @@ void run_init(const InitArguments& arguments) {
 void run_validate(const ValidateArguments& arguments) {
   world::World world = world::load_world(arguments.directory);
   world::LevelBuilder levels = make_level_builder(arguments.directory);
-  world::retry_until_saved([&] { std::ignore = levels.add_levels(world); });
+  world::retry_until_saved([&] { std::ignore = levels.add_assets(world); });
   print_line(fmt::format(
       "The world files are valid. Types: {}, buildings: {}, zones: {}, placements: {}, scripts: "
       "{}.",
@@ -290,16 +296,26 @@ void run_up(const UpArguments& arguments) {
   if (world::has_world_files(arguments.directory)) {
     create_missing_cluster_files(arguments.directory);
   }
+  std::vector<std::string> page_gateways;
   const auto get_process_options = [&](ProcessId id) {
-    const bool needs_flag =
-        arguments.allows_plaintext && (id.role == Role::gateway || id == console_process);
-    return needs_flag ? ProcessOptions{{"--allow-plaintext"}} : ProcessOptions{};
+    ProcessOptions options;
+    if (arguments.allows_plaintext && (id.role == Role::gateway || id == console_process))
+      options.extra_arguments.emplace_back("--allow-plaintext");
+    if (id.role == Role::gateway && !page_gateways.empty()) {
+      options.extra_arguments.push_back(
+          fmt::format("--page-gateways={}", fmt::join(page_gateways, ",")));
+    }
+    return options;
   };
   cluster.emplace(arguments.directory,
                   LocalClusterOptions{.is_archiving = arguments.is_archiving,
                                       .runs_console = !arguments.omits_console,
                                       .advertises_gateways = true,
                                       .get_process_options = get_process_options});
+  page_gateways = cluster->get_deployment().gateway_addresses;
+  std::erase_if(page_gateways, [](const std::string& address) {
+    return net::is_wildcard(net::parse_address(address));
+  });
   serve_until_signal(*cluster, arguments.bot_count, signals);
   cluster->stop_for_restart();
   print_line("Stopped. The world is saved in " + arguments.directory.string());

@@ -89,6 +89,8 @@ struct GatewayArguments {
   bool allows_plaintext = false;
   GatewayLimits limits;
   net::DownloadLimits download_limits;
+  std::vector<std::string> page_gateway_addresses;
+  std::string login_url;
   std::size_t thread_count = std::min(count_usable_cpus(), max_gateway_thread_count);
   std::size_t sessions_per_thread = GatewayOptions{}.sessions_per_thread;
 };

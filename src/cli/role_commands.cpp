@@ -15,6 +15,7 @@
 #include "net/event_loop.h"
 #include "net/token_secret_watcher.h"
 #include "operations/launcher/join_token.h"
+#include "operations/map/game_page.h"
 #include "protocol/codec/addresses.h"
 #include "simulation/node/simulation_node.h"
 #include "storage/posix_file_system.h"
@@ -47,18 +48,28 @@ void add_disk_space(const std::filesystem::path& data_directory, HealthReport& r
 }
 
 // Returns the normalized address, or an empty one if `text` is empty.
-std::string check_advertised_address(const std::string& text) {
+std::string check_public_address(std::string_view option, const std::string& text) {
   if (text.empty()) return text;
   const net::Address address = net::parse_address(text);
   std::string normalized = net::format_address(address);
   if (!address.is_websocket || net::is_wildcard(address) || address.port == 0 ||
       normalized.size() > max_gateway_address_byte_count) {
     throw std::runtime_error(
-        fmt::format("--advertise is '{}'; expected a ws:// or wss:// address of at most {} bytes "
+        fmt::format("{} is '{}'; expected a ws:// or wss:// address of at most {} bytes "
                     "that players can dial",
-                    text, max_gateway_address_byte_count));
+                    option, text, max_gateway_address_byte_count));
   }
   return normalized;
+}
+
+GamePageOptions get_game_page_options(const GatewayArguments& arguments) {
+  GamePageOptions options{.login_url = arguments.login_url};
+  for (const std::string& address : arguments.page_gateway_addresses)
+    options.gateway_addresses.push_back(check_public_address("--page-gateways", address));
+  const std::string& url = options.login_url;
+  if (!url.empty() && !url.starts_with("https://") && !url.starts_with("http://"))
+    throw std::runtime_error(fmt::format("--login-url is '{}'; expected an https:// URL", url));
+  return options;
 }
 
 // For a start that may block the main thread. EventLoop::handle_termination_signals ends this.
@@ -163,7 +174,9 @@ void run_gateway(const GatewayArguments& arguments) {
         "behind a TLS proxy or on a private network",
         net::format_address(address)));
   }
-  const std::string advertised_address = check_advertised_address(arguments.advertised_address);
+  const std::string advertised_address =
+      check_public_address("--advertise", arguments.advertised_address);
+  const GamePageOptions page_options = get_game_page_options(arguments);
   const auto [replica_addresses, credentials, other_shards] =
       load_access(arguments.access, Role::gateway);
   std::function<std::string()> get_token_secret;
@@ -173,8 +186,10 @@ void run_gateway(const GatewayArguments& arguments) {
                         std::make_shared<net::TokenSecretWatcher>(
                             arguments.access.credentials_directory, credentials.token_secret));
   }
-  const auto level_catalog = std::make_shared<LevelCatalog>();
-  net::DownloadServer download_server(level_catalog, arguments.download_limits);
+  const auto download_catalog = std::make_shared<DownloadCatalog>();
+  download_catalog->replace_files(DownloadCatalog::Group::game_page,
+                                  make_game_page_files(page_options));
+  net::DownloadServer download_server(download_catalog, arguments.download_limits);
   const std::size_t writer_count = std::min(arguments.thread_count / 2, max_player_writer_count);
   run_process<Gateway>(
       Role::gateway, arguments.access, {},
@@ -193,7 +208,7 @@ void run_gateway(const GatewayArguments& arguments) {
           .limits = arguments.limits,
           .advertised_address = advertised_address,
           .name = net::is_wildcard(address) ? make_process_name() : net::format_address(address),
-          .level_catalog = level_catalog,
+          .download_catalog = download_catalog,
           .max_thread_count = arguments.thread_count,
           .cpus_per_thread = 1 + writer_count,
           .sessions_per_thread = arguments.sessions_per_thread,

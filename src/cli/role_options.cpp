@@ -87,6 +87,15 @@ void add_gateway_command(CLI::App& app) {
       .add_option("--advertise", arguments.advertised_address,
                   "Where players can reach this gateway. Clients are then sent here as needed")
       ->type_name("wss://HOST[:PORT][/PATH]");
+  parser
+      .add_option("--page-gateways", arguments.page_gateway_addresses,
+                  "The gateways that the game page dials; by default the one that has served it")
+      ->type_name("wss://HOST[:PORT][/PATH],...")
+      ->delimiter(',');
+  parser
+      .add_option("--login-url", arguments.login_url,
+                  "Where the game page sends a player who has no token")
+      ->type_name("https://HOST[/PATH]");
   add_tls_options(parser, arguments.certificate, arguments.allows_plaintext);
   add_access_options(parser, arguments.access);
   add_number_option(parser, "--threads", arguments.thread_count, 1, max_gateway_thread_count,
@@ -98,7 +107,7 @@ void add_gateway_command(CLI::App& app) {
   add_number_option(parser, "--max-downloads", arguments.download_limits.max_download_count, 1,
                     100'000, "Concurrent downloads of levels");
   add_number_option(parser, "--download-mbps", arguments.download_limits.megabits_per_second, 1,
-                    1e6, "Megabits per second of all those downloads together");
+                    1e6, "Megabits per second of levels and the game page together");
   add_number_option(parser, "--moves-per-second", limits.moves_per_second, 1, 1e6, "Per player");
   add_number_option(parser, "--actions-per-second", limits.actions_per_second, 1, 1e6,
                     "Per player");

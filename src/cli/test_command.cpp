@@ -18,7 +18,7 @@ void run_test(const TestArguments& arguments) {
   world_test::TestSuite suite{world::load_world(arguments.directory)};
   world::LevelBuilder levels = make_level_builder(arguments.directory);
   world::retry_until_saved([&] {
-    suite.chunks = levels.add_levels(suite.world);
+    suite.chunks = levels.add_assets(suite.world);
     suite.test_files = world::read_test_files(arguments.directory);
   });
   if (world_test::run_tests(std::move(suite), arguments.options, std::cout) > 0)

@@ -51,7 +51,7 @@ world::EditBarrier WorldUpdater::save_world(world::World world, world::LevelBuil
                                             Duration timeout) {
   transfer_allowance_ = {};
   chunks_ =
-      levels.add_levels(world, world.levels.empty() ? proto::WorldDefinition()
+      levels.add_assets(world, world.levels.empty() ? proto::WorldDefinition()
                                                     : fetch_definition(directory_shard, timeout));
   proto::WorldDefinition definition = update_first_shard(world, /*merges_history=*/false, timeout);
   // Each repetition follows a saved change of shard 0.
@@ -234,8 +234,11 @@ void WorldUpdater::upload_chunks(const proto::WorldDefinition& definition, Durat
     stored_chunks.try_emplace(assets::decode_hash(hash));
   const auto missing_hashes = assets::list_missing_chunks(definition, stored_chunks);
   if (missing_hashes.empty()) return;
-  std::cout << fmt::format("Uploading {} chunks: {}.\n",
-                           definition.pending_changes().empty() ? "level" : "level and placement",
+  const std::string_view subject = !definition.has_client_directory() ? "level"
+                                   : definition.levels().empty()      ? "client file"
+                                                                      : "client file or level";
+  std::cout << fmt::format("Uploading {}{} chunks: {}.\n", subject,
+                           definition.pending_changes().empty() ? "" : " and placement",
                            missing_hashes.size())
             << std::flush;
   for (const assets::Hash& hash : missing_hashes) {

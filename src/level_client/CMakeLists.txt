@@ -1,2 +1,2 @@
 nimbara_add_library(level_client nimbara_assets nimbara_core nimbara_level nimbara_log_client
-  nimbara_protocol)
+  nimbara_protocol nlohmann_json::nlohmann_json)

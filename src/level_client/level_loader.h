@@ -1,7 +1,7 @@
 // Keeps the levels of a definition in the memory of a node or a gateway.
 #pragma once
 
-#include "core/level_catalog.h"
+#include "core/download_catalog.h"
 #include "level/loaded_level.h"
 #include "level_client/chunk_fetcher.h"
 
@@ -12,6 +12,8 @@ namespace nimbara {
 // larger, one by one.
 class LevelLoader {
  public:
+  using ModelFiles = std::map<std::string, FileContents>;  // By the name "HASH.glb".
+
   // Only Role::gateway loads models, and only another `role` loads navmeshes.
   LevelLoader(Environment& environment, Role role, ReplicaLister list_replicas)
       : environment_(environment), role_(role), fetcher_(environment, std::move(list_replicas)) {}
@@ -30,7 +32,7 @@ class LevelLoader {
     return model_hashes_;
   }
   // Those of the latest request, without contents until they are loaded.
-  [[nodiscard]] LevelCatalog::Files list_model_files() const { return assets_.models; }
+  [[nodiscard]] ModelFiles list_model_files() const { return assets_.models; }
   // Returns whether a poll has changed any of these results since the last call.
   [[nodiscard]] bool take_change() { return std::exchange(has_changed_, false); }
 
@@ -42,7 +44,7 @@ class LevelLoader {
   struct DecodedAssets {
     // By the hashes of the collision triangles and of the navmesh.
     std::map<std::string, level::LoadedLevel> geometries;
-    LevelCatalog::Files models;
+    ModelFiles models;
   };
   struct DecodeJob;
 

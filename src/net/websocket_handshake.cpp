@@ -7,6 +7,8 @@
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/websocket/stream.hpp>
 
+#include "net/download_request_parser.h"
+
 namespace nimbara::net {
 namespace {
 
@@ -154,22 +156,19 @@ void start_websocket_handshake(Socket& socket, TlsSession* tls, const Address* d
     authority = format_address({.host = dialled_address->host, .port = dialled_address->port});
     target = dialled_address->path.empty() ? "/" : dialled_address->path;
   }
-  handshake->transport.complete_tls_handshake(
-      [handshake, complete, authority, target](const ErrorCode& error) {
-        if (error) return complete(error);
-        if (!authority.empty())
-          return handshake->stream.async_handshake(authority, target, complete);
-        // async_accept alone reads into 1,536 bytes, which a browser's cookies can exceed.
-        beast::http::async_read(
-            handshake->transport, handshake->request_buffer, handshake->request,
-            [handshake, complete](const ErrorCode& error, std::size_t) {
-              if (error) return complete(error);
-              if (auto request = parse_download_request(handshake->request.method_string(),
-                                                        handshake->request.target()))
-                return handshake->handler({.download_request = std::move(request)});
-              handshake->stream.async_accept(handshake->request, complete);
-            });
-      });
+  handshake->transport.complete_tls_handshake([handshake, complete, authority,
+                                               target](const ErrorCode& error) {
+    if (error) return complete(error);
+    if (!authority.empty()) return handshake->stream.async_handshake(authority, target, complete);
+    // async_accept alone reads into 1,536 bytes, which a browser's cookies can exceed.
+    beast::http::async_read(handshake->transport, handshake->request_buffer, handshake->request,
+                            [handshake, complete](const ErrorCode& error, std::size_t) {
+                              if (error) return complete(error);
+                              if (auto request = parse_download_request(handshake->request))
+                                return handshake->handler({.download_request = std::move(request)});
+                              handshake->stream.async_accept(handshake->request, complete);
+                            });
+  });
 }
 
 }  // namespace nimbara::net

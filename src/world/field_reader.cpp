@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/limits.h"
+#include "game/transaction/constants.h"
 #include "game/transaction/custom_fields.h"
 
 namespace nimbara::world {
@@ -134,6 +135,7 @@ void read_field_definitions(Section& section, proto::TypeDefinition& type) {
         read_field_definition(definition, game::max_field_byte_count);
     field.set_visibility(static_cast<Field::Visibility>(
         definition.read_choice("visibility", "visibility", visibility_names).value_or(0)));
+    field.set_label(definition.read_text("label", game::max_name_byte_count).value_or(""));
     read_personal_subject(definition, type.kind(), field);
   });
 }

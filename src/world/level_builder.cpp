@@ -62,20 +62,21 @@ void check_chunk_count(const proto::WorldDefinition& definition) {
   if (chunk_count <= assets::max_definition_chunk_count) return;
   throw InvalidWorld(
       {{std::string(main_file_name), 0,
-        fmt::format("the levels take {} chunks of up to {} bytes; the limit is {}", chunk_count,
-                    assets::max_chunk_byte_count, assets::max_definition_chunk_count)}});
+        fmt::format("the levels and client files take {} chunks of up to {} bytes; the limit is {}",
+                    chunk_count, assets::max_chunk_byte_count,
+                    assets::max_definition_chunk_count)}});
 }
 
 }  // namespace
 
-assets::ChunkMap LevelBuilder::add_levels(World& world,
+assets::ChunkMap LevelBuilder::add_assets(World& world,
                                           const proto::WorldDefinition& running_definition) {
   std::set<std::string> files;
   for (const auto& [instance, reference] : world.levels) files.insert(reference.file);
   files_.retain_files(files);
   proto::WorldDefinition& definition = world.definition;
   definition.clear_levels();
-  assets::ChunkMap chunks;
+  assets::ChunkMap chunks = client_files_.add_files(world);
   for (const auto& [instance, reference] : world.levels) {
     const LevelAssets& imported = files_.import_file(reference.file);
     proto::Level& level = *definition.add_levels();

@@ -10,6 +10,7 @@
 #include "game/transaction/objects.h"
 #include "game/transaction/recent_transfers.h"
 #include "protocol/codec/conversions.h"
+#include "world/appearance_reader.h"
 #include "world/index_reader.h"
 
 namespace nimbara::world {
@@ -119,6 +120,7 @@ proto::TypeDefinition ObjectReader::read_type(TypeSections& sections) {
   read_properties(section, type.kind(), *type.mutable_public_state());
   for (Section& part : sections) read_field_definitions(part, type);
   check_personal_subjects(section, type);
+  read_appearance(section, type);
   for (Section& part : sections) {
     read_index_definitions(part, type);
     part.report_unknown_keys();

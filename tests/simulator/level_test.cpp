@@ -84,7 +84,7 @@ BuiltWorld build_world(const world::SourceFiles& files, const std::string& level
   const TemporaryDirectory directory;
   std::ofstream(directory.get_path() / "city.glb") << level_file;
   world::World world = world::parse_world(files);
-  assets::ChunkMap chunks = world::LevelBuilder(directory.get_path(), 1).add_levels(world);
+  assets::ChunkMap chunks = world::LevelBuilder(directory.get_path(), 1).add_assets(world);
   return {std::move(world), std::move(chunks)};
 }
 

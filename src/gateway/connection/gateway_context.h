@@ -44,11 +44,10 @@ struct GatewayContext {
   InstalledDefinition definition;
   LoadState load{environment, feeds.links, options.advertised_address};
   // Null on the further threads, which share the main thread's levels.
-  std::unique_ptr<LevelMirror> levels = thread_index > 0
-                                            ? nullptr
-                                            : std::make_unique<LevelMirror>(environment,
-                                                                            feeds.links, definition,
-                                                                            *options.level_catalog);
+  std::unique_ptr<LevelMirror> levels =
+      thread_index > 0 ? nullptr
+                       : std::make_unique<LevelMirror>(environment, feeds.links, definition,
+                                                       *options.download_catalog);
   AccountRequestSender accounts{environment, feeds.links};
   PendingLogouts logouts{environment, feeds.links, feeds.world, accounts};
   HashMap<std::uint64_t, Redundancy*> redundancy_offers;  // By key.

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "core/level_catalog.h"
+#include "core/download_catalog.h"
 #include "core/limits.h"
 #include "core/time.h"
 
@@ -38,7 +38,7 @@ struct GatewayOptions {
   std::string advertised_address;
   std::string name = "gateway";  // In reports of slow machines, without an advertised_address.
   // The gateway keeps it up to date for a net::DownloadServer.
-  std::shared_ptr<LevelCatalog> level_catalog = std::make_shared<LevelCatalog>();
+  std::shared_ptr<DownloadCatalog> download_catalog = std::make_shared<DownloadCatalog>();
   // Threads that serve clients, the main one included. Above 1, the Environment is a StageHost.
   std::size_t max_thread_count = 1;
   // The CPUs that one of those threads occupies during a round, with the writers of its frames.

@@ -44,19 +44,19 @@ HealthReport Gateway::report_health() {
 }
 
 void Gateway::handle_connect(ConnectionId connection, const PeerIdentity& peer) {
-  ChunkFetcher& fetcher = server_->main_thread.get_levels().get_fetcher();
+  ChunkFetcher& fetcher = server_->main_thread.get_levels().get_fetcher(connection);
   if (fetcher.owns_connection(connection)) return fetcher.handle_connect();
   server_->main_thread.handle_connect(connection, peer);
 }
 
 void Gateway::handle_message(ConnectionId connection, std::string_view message) {
-  ChunkFetcher& fetcher = server_->main_thread.get_levels().get_fetcher();
+  ChunkFetcher& fetcher = server_->main_thread.get_levels().get_fetcher(connection);
   if (fetcher.owns_connection(connection)) return fetcher.handle_message(message);
   server_->main_thread.handle_message(connection, message);
 }
 
 void Gateway::handle_disconnect(ConnectionId connection) {
-  server_->main_thread.get_levels().get_fetcher().handle_disconnect(connection);
+  server_->main_thread.get_levels().get_fetcher(connection).handle_disconnect(connection);
   server_->main_thread.handle_disconnect(connection);
 }
 

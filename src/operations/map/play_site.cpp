@@ -9,6 +9,7 @@
 #include "core/geometry.h"
 #include "net/address.h"
 #include "operations/map/assets.h"
+#include "operations/map/game_page.h"
 #include "protocol/codec/accounts.h"
 
 namespace nimbara {
@@ -99,11 +100,13 @@ HttpResponse PlaySite::handle_request(const HttpRequest& request, Instant now) {
     const std::string owner = find_owner(*status, request);
     return request.is_post ? kill_node(owner) : describe_ownership(*status, owner);
   }
+  if (path == "/config.json") {
+    return {200, "application/json",
+            format_game_page_options(
+                {.gateway_addresses = demo_.gateway_addresses, .is_local_development = true})};
+  }
   HttpResponse response = serve_asset("play", path);
-  // The gateways serve levels over HTTP, and the glTF loader reads their images from blobs.
-  response.headers = {{"Content-Security-Policy",
-                       "default-src 'self'; connect-src 'self' ws: wss: http: https: blob:; "
-                       "img-src 'self' blob:; frame-ancestors 'none'"}};
+  response.headers = {{"Content-Security-Policy", std::string(game_page_security_policy)}};
   return response;
 }
 

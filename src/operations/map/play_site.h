@@ -1,6 +1,7 @@
 // The resources of the page that plays in the local demo. The responses are JSON.
 //
 //   GET  /play/...                    the files of web/play
+//   GET  /play/config.json            GamePageOptions
 //   POST /play/guest?name=NAME        {gateways, token} of the account "guest:NAME"
 //   GET  /play/owner?character=ID     {owner, partitions: [{node, area}]}; area is in meters
 //   POST /play/kill?character=ID      kills the character's simulation node: {node}

@@ -21,6 +21,7 @@ proto::WorldDefinition make_client_definition(proto::WorldDefinition definition)
     level.clear_navmesh();
     level.clear_navmesh_input_hash();
   }
+  if (definition.has_client_directory()) definition.mutable_client_directory()->clear_files();
   proto::Content content;
   if (!content.ParseFromString(definition.content())) content.Clear();
   content.DiscardUnknownFields();  // A newer release may have added private ones.

@@ -52,6 +52,14 @@ std::string check_name(const game::Content& content, HandlerType type, const std
   return "";
 }
 
+// The parameters of an action are the actor, the arguments and the target.
+bool has_target_parameter(lua_State* state, int function_index) {
+  lua_Debug function{};
+  lua_pushvalue(state, function_index);
+  lua_getinfo(state, ">u", &function);
+  return function.nparams >= 3 || function.isvararg != 0;
+}
+
 ActionOptions read_action_options(lua_State* state) {
   const int first = push_options(
       state, 3,
@@ -125,6 +133,8 @@ int HandlerTable::register_handler(lua_State* state) {
     if (!table.find(type, name).empty()) {
       raise_error(state, fmt::format("action '{}' is defined twice", name));
     }
+    if (!handler.options.is_privileged && !has_target_parameter(state, function_index))
+      table.untargeted_actions_.insert(name);
   }
   lua_pushvalue(state, function_index);
   handler.reference = luaL_ref(state, LUA_REGISTRYINDEX);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -58,6 +59,10 @@ class HandlerTable {
   // Pushes a list of every handler.
   void push_all(lua_State* state) const;
 
+  // Returns the unprivileged actions whose function can't receive a target, ascending.
+  [[nodiscard]] const std::set<std::string>& get_untargeted_actions() const {
+    return untargeted_actions_;
+  }
   // In the order of registration; migrations ascend by version.
   [[nodiscard]] std::span<const Handler> find(HandlerType type, const std::string& name = {}) const;
   [[nodiscard]] bool has_any(HandlerType type) const;
@@ -66,6 +71,7 @@ class HandlerTable {
   static int register_handler(lua_State* state);
 
   std::map<std::pair<HandlerType, std::string>, std::vector<Handler>> handlers_;
+  std::set<std::string> untargeted_actions_;
 };
 
 }  // namespace nimbara::script

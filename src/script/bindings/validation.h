@@ -20,8 +20,8 @@ struct LoadError {
 using HandlerCounts = std::map<std::string, std::size_t>;  // By type name.
 
 // Returns the first syntax error of each script or, without any, the first error of their
-// execution. Sets each type's migration_versions. `create_handler_counts` gets the number of
-// on_create handlers of each type.
+// execution. Sets untargeted_actions and each type's migration_versions. `create_handler_counts`
+// gets the number of on_create handlers of each type.
 [[nodiscard]] std::vector<LoadError> validate_scripts(
     proto::Content& content, HandlerCounts* create_handler_counts = nullptr);
 

@@ -192,6 +192,8 @@ std::vector<LoadError> validate_scripts(proto::Content& content,
       versions.insert(migration.version);
     type.mutable_migration_versions()->Assign(versions.upper_bound(1), versions.end());
   }
+  const std::set<std::string>& actions = handlers.get_untargeted_actions();
+  content.mutable_untargeted_actions()->Assign(actions.begin(), actions.end());
   return errors;
 }
 

@@ -1,5 +1,8 @@
-// The WebSocket frame decoder.
+// The WebSocket frame decoder, and the download requests at the same address.
+#include <boost/beast/http/parser.hpp>
+
 #include "core/check.h"
+#include "net/download_request_parser.h"
 #include "net/websocket_frames.h"
 #include "tests/fuzz/targets/fuzz_target.h"
 
@@ -55,6 +58,28 @@ bool run_reads(const Input& input) {
   return !whole_decoder.is_closed;
 }
 
+// Each step is the header of one request.
+bool run_download_requests(const Input& input) {
+  return std::ranges::all_of(input, [](const Step& step) {
+    boost::beast::http::request_parser<boost::beast::http::empty_body> parser;
+    boost::system::error_code error;
+    parser.put(boost::asio::buffer(step.payload), error);
+    const auto request =
+        error || !parser.is_done() ? std::nullopt : net::parse_download_request(parser.get());
+    // A redirect repeats the query in a header field.
+    NIMBARA_CHECK(!request || request->query.find_first_of("\r\n") == std::string::npos,
+                  "the query has a line break");
+    return request.has_value();
+  });
+}
+
+std::vector<Input> make_download_request_seeds() {
+  return {
+      {{0,
+        "GET /a/play/files/0/%C3%A9.js?b=c HTTP/1.1\r\nAccept-Encoding: br, gzip;q=0.5\r\n\r\n"}},
+      {{0, "HEAD /levels/0.glb HTTP/1.0\r\nConnection: keep-alive\r\n\r\n"}}};
+}
+
 std::vector<Input> make_read_seeds() {
   std::vector<Input> seeds;
   for (const std::uint8_t control : {std::uint8_t{0}, server_bit}) {
@@ -72,7 +97,8 @@ std::vector<Input> make_read_seeds() {
 }  // namespace
 
 std::vector<Target> list_websocket_targets() {
-  return {{"websocket", nullptr, run_reads, make_read_seeds}};
+  return {{"websocket", nullptr, run_reads, make_read_seeds},
+          {"download_request", nullptr, run_download_requests, make_download_request_seeds}};
 }
 
 }  // namespace nimbara::fuzz

@@ -24,12 +24,29 @@ class DownloadServerTest : public testing::Test {
  protected:
   DownloadServerTest() {
     std::ranges::generate(*large_file_, std::mt19937(1));
-    catalog_->replace_files({{"small.glb", std::make_shared<std::string>("contents")},
-                             {"large.glb", large_file_},
-                             {"loading.glb", nullptr}});
+    set_levels({{"small.glb", std::make_shared<std::string>("contents")},
+                {"large.glb", large_file_},
+                {"loading.glb", nullptr}});
+    catalog_->replace_files(
+        DownloadCatalog::Group::game_page,
+        {{"play/",
+          {.contents = std::make_shared<std::string>("page"), .content_type = "text/html"}},
+         {"play/é b.js",
+          {std::make_shared<std::string>("plain"), std::make_shared<std::string>("zipped")}}});
   }
   ~DownloadServerTest() override {
     if (host_ != nullptr) loop_.call_function([&] { host_->stop(); });
+  }
+
+  void set_levels(const std::map<std::string, FileContents>& levels) {
+    DownloadCatalog::Files files;
+    for (const auto& [name, contents] : levels) files["levels/" + name].contents = contents;
+    catalog_->replace_files(DownloadCatalog::Group::levels, files);
+  }
+
+  std::string request_page_file(const std::string& target, const std::string& fields = "") {
+    return exchange_bytes(address_,
+                          "GET " + target + " HTTP/1.1\r\nConnection: close\r\n" + fields + "\r\n");
   }
 
   void start_server(const DownloadLimits& limits = {},
@@ -62,7 +79,7 @@ class DownloadServerTest : public testing::Test {
   }
 
   std::shared_ptr<std::string> large_file_ = std::make_shared<std::string>(8'000'000, '\0');
-  std::shared_ptr<LevelCatalog> catalog_ = std::make_shared<LevelCatalog>();
+  std::shared_ptr<DownloadCatalog> catalog_ = std::make_shared<DownloadCatalog>();
   std::optional<DownloadServer> server_;
   PassiveProcess process_;
   LoopThread loop_;
@@ -84,6 +101,59 @@ TEST_F(DownloadServerTest, ServesAnImmutableFileToAnyOrigin) {
   EXPECT_THAT(send_request("GET /levels/other.glb"), StartsWith("HTTP/1.1 404"));
   EXPECT_THAT(send_request("GET /levels/"), StartsWith("HTTP/1.1 404"));
   EXPECT_THAT(send_request("DELETE /levels/small.glb"), StartsWith("HTTP/1.1 400"));
+}
+
+TEST_F(DownloadServerTest, LeadsToThePageBelowAnyPrefix) {
+  start_server();
+  for (const char* target : {"/?a=%20", "/play?a=%20", "/gateway0/play?a=%20"}) {
+    EXPECT_THAT(request_page_file(target),
+                testing::AllOf(StartsWith("HTTP/1.1 307"), HasSubstr("Location: play/?a=%20\r\n")));
+  }
+  for (const char* target : {"/play/", "/play/gateway0/play/?name=a/b"})
+    EXPECT_THAT(request_page_file(target), EndsWith("\r\n\r\npage"));
+  for (const char* target : {"/play/%", "/play/%zz", "/play/../cluster.toml", "/play/guest"})
+    EXPECT_THAT(request_page_file(target), StartsWith("HTTP/1.1 404"));
+}
+
+TEST_F(DownloadServerTest, CompressesOnlyForAClientThatAcceptsGzip) {
+  start_server();
+  const auto request_script = [&](const std::string& codings) {
+    return request_page_file("/play/%C3%a9%20b.js", "Accept-Encoding: " + codings + "\r\n");
+  };
+  for (const char* codings : {"gzip", "br, GZIP;q=0.5"}) {
+    EXPECT_THAT(request_script(codings),
+                testing::AllOf(HasSubstr("Content-Encoding: gzip"), EndsWith("zipped")));
+  }
+  for (const char* codings : {"", "br", "gzip;q=0.0, br"}) {
+    EXPECT_THAT(request_script(codings),
+                testing::AllOf(HasSubstr("Vary: Accept-Encoding"), EndsWith("\r\n\r\nplain")));
+  }
+}
+
+TEST_F(DownloadServerTest, FilesOfThePageShareATlsConnection) {
+  const TemporaryDirectory directory;
+  const ServerCertificate certificate = make_server_certificate(directory.get_path());
+  start_server({.idle_timeout = 1h},
+               {.listen_address = "wss://127.0.0.1:0", .server_certificate = certificate});
+  const std::filesystem::path output_file = directory.get_path() / "output";
+  const std::string command = fmt::format(
+      "curl --silent --noproxy 127.0.0.1 --cacert '{}' --write-out ' %{{num_connects}} ' "
+      "'https://127.0.0.1:{}/{{play/,play/absent,play/,levels/small.glb}}' > '{}'",
+      certificate.chain_file.string(), parse_address(address_).port, output_file.string());
+  ASSERT_EQ(std::system(command.c_str()), 0) << command;  // NOLINT(bugprone-command-processor)
+  EXPECT_EQ(read_file(output_file), "page 1  0 page 0 contents 0 ");
+}
+
+TEST_F(DownloadServerTest, ClosesAnIdleConnectionAndAnEndlessSecondRequest) {
+  start_server({.idle_timeout = 100ms});
+  EXPECT_THAT(send_request("GET /play/"), EndsWith("\r\n\r\npage"));
+  EXPECT_TRUE(is_endless_input_refused(address_, "GET /play/ HTTP/1.1\r\n\r\n", "aaaaaaaa"));
+}
+
+TEST_F(DownloadServerTest, LevelDownloadsDoNotExhaustThePagesLimit) {
+  start_server({.max_download_count = 1, .write_timeout = 1h});
+  const asio::ip::tcp::socket socket = start_stalled_download();
+  EXPECT_THAT(request_page_file("/play/"), EndsWith("page"));
 }
 
 TEST_F(DownloadServerTest, ServesALargeFileOverTls) {
@@ -115,7 +185,7 @@ TEST_F(DownloadServerTest, RequestWaitsForAFileThatIsBeingLoaded) {
   auto response =
       std::async(std::launch::async, [&] { return send_request("GET /levels/loading.glb"); });
   EXPECT_EQ(response.wait_for(100ms), std::future_status::timeout);
-  catalog_->replace_files({{"loading.glb", std::make_shared<std::string>("loaded")}});
+  set_levels({{"loading.glb", std::make_shared<std::string>("loaded")}});
   EXPECT_THAT(response.get(), EndsWith("\r\n\r\nloaded"));
 }
 

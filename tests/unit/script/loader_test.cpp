@@ -21,6 +21,18 @@ void add_script(proto::Content& content, const std::string& name, const std::str
   content.mutable_scripts()->rbegin()->set_source(source);
 }
 
+TEST_F(LoaderTest, ListsThePublicActionsThatTakeNoTarget) {
+  proto::Content content;
+  add_script(content, "scripts/main.lua", R"(
+    nimbara.define_action("text", function(player, arguments) end)
+    nimbara.define_action("phone", function() end)
+    nimbara.define_action("park", function(player, _, car) end)
+    nimbara.define_action("wrapped", function(...) end)
+    nimbara.define_action("secret", function() end, {is_privileged = true}))");
+  ASSERT_TRUE(validate_scripts(content).empty());
+  EXPECT_THAT(content.untargeted_actions(), testing::ElementsAre("phone", "text"));
+}
+
 TEST_F(LoaderTest, NamesFileLineAndCause) {
   const std::pair<std::string, std::string> cases[] = {
       {"local x = = 1", "unexpected symbol near '='"},

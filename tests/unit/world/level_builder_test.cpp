@@ -40,7 +40,7 @@ class LevelBuilderTest : public testing::Test {
     World world = parse_world(
         {{"world.toml",
           "bounds_m = [0, 0, 20, 20]\nspawn_points = [{ position_m = [1, 1] }]\n" + text}});
-    chunks_ = builder_.add_levels(world, running_definition);
+    chunks_ = builder_.add_assets(world, running_definition);
     return world.definition;
   }
 

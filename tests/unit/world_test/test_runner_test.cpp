@@ -125,7 +125,7 @@ TEST_F(TestRunnerTest, CityHasTheLevel) {
                               "bounds_m = [0, 0, 256, 256]\nlevel = 'level.glb'\n"
                               "spawn_points = [{position_m = [5, 5]}]"}});
   TestSuite suite{world::parse_world(world::read_source_files(directory.get_path()))};
-  suite.chunks = world::LevelBuilder(directory.get_path(), 1).add_levels(suite.world);
+  suite.chunks = world::LevelBuilder(directory.get_path(), 1).add_assets(suite.world);
   suite.test_files["tests/a.lua"] =
       "test.define('path', function() assert(nimbara.find_path({x=5, y=5}, {x=250, y=5})) end)";
   std::ostringstream output;
