@@ -7,8 +7,13 @@ export default [
   js.configs.recommended,
   ...typescript.configs.recommendedTypeChecked.map((config) => ({ ...config, files: ["**/*.ts"] })),
   { files: ["**/*.ts"], languageOptions: { parserOptions: { projectService: true } } },
-  { files: ["web/**"], languageOptions: { globals: globals.browser } },
-  { ignores: ["web/**"], languageOptions: { globals: globals.node } },
+  { files: ["web/**", "examples/*/client/**"], languageOptions: { globals: globals.browser } },
+  { ignores: ["web/**", "examples/*/client/**"], languageOptions: { globals: globals.node } },
+  {
+    // The stock interface shows that the API of client scripts suffices.
+    files: ["web/play/stock/**"],
+    rules: { "no-restricted-imports": ["error", { patterns: ["../*", "preact", "three*"] }] },
+  },
   {
     rules: {
       eqeqeq: "error",

@@ -37,7 +37,7 @@ bundle_libraries() {
 # The binary embeds the play page, which bundles these npm packages.
 stage_npm_licenses() {
   local license_directory=$1/share/doc/nimbara/licenses/npm package
-  for package in three three-mesh-bvh; do
+  for package in preact three three-mesh-bvh; do
     install -D -m 644 "node_modules/$package/LICENSE" "$license_directory/$package"
   done
   # This package has no license file: its two notices are the header comments of its sources.
@@ -61,7 +61,7 @@ stage_files() {
   # An example that was run in place also holds secrets and saved data.
   find scenarios examples \( -name node_modules -o -name credentials \) -prune -o ! -name cluster.toml \
     \( -name '*.toml' -o -name '*.lua' -o -name '*.js' -o -name '*.md' -o -name .luarc.json \
-    -o -path 'examples/city/import/*' \) \
+    -o -path 'examples/city/import/*' -o -type f -path 'examples/city/client/*' \) \
     -exec cp --parents -t "$prefix/share/nimbara" {} +
   # Building the binary has built the client.
   flock sdk/typescript npm pack --silent --ignore-scripts --workspaces \

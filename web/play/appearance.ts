@@ -1,5 +1,5 @@
 // Names, colors and texts, derived from the objects.
-import type { ActionResult, Details, Integer, ObjectId, Value } from "@nimbara/client";
+import type { ActionResult, Details, Fields, Integer, ObjectId, Value, World } from "@nimbara/client";
 
 export const OWN_COLOR = "#ffd166";
 
@@ -23,46 +23,50 @@ export function selectElement<Element>(
   return elements[Math.floor(fraction * elements.length)] ?? elements[0];
 }
 
-export function getTextColor(text: string): string {
-  const hue = [...text].reduce((sum, character) => sum + 137 * character.charCodeAt(0), 0) % 360;
-  return `hsl(${hue} 75% 70%)`;
+/** Turns an identifier such as "gold_bar" into "Gold bar". */
+export function formatIdentifier(identifier: string): string {
+  return identifier.charAt(0).toUpperCase() + identifier.slice(1).replaceAll("_", " ");
 }
 
 export function getName(object: Details & { id: ObjectId }): string {
-  if (object.name) return object.name;
-  if (object.kind === "player_character") return `Player ${object.id % 10_000n}`;
-  const name = (object.typeName || object.kind.replace(/^(player|npc)_/, "")).replaceAll("_", " ");
-  return name.charAt(0).toUpperCase() + name.slice(1);
+  const { id, kind, name, typeName } = object;
+  if (kind !== "player_character") return name || formatIdentifier(typeName || kind.replace(/^(player|npc)_/, ""));
+  // The page calls the own character "You".
+  return name && !/^\P{L}*you\P{L}*$/iu.test(name) ? name : `Player ${id % 10_000n}`;
 }
 
 export function formatCash(amount: Integer | bigint): string {
   return `$${amount.toLocaleString("en-US")}`;
 }
 
-/** A table becomes `name: value, …`, in which a table has parentheses and a text quotes. */
-export function formatValue(value: Value | undefined, isNested = false): string {
-  if (value === null || value === undefined) return "none";
+function isTable(value: Value): value is Value[] | Fields {
+  return typeof value === "object" && value !== null && !(value instanceof BigInt);
+}
+
+/** Returns text for a player, such as "Plate: PA1, Is parked: yes". Each table of a list has its own line. */
+export function formatValue(value: Value = null): string {
+  if (value === null) return "none";
   if (typeof value === "bigint") return `#${value}`;
-  if (typeof value === "string" && isNested) return `"${value}"`;
-  if (typeof value !== "object" || value instanceof BigInt) return value.toString();
+  if (typeof value === "boolean") return value ? "yes" : "no";
+  if (!isTable(value)) return value.toString();
   const parts = Array.isArray(value)
-    ? value.map((element: Value) => formatValue(element, true))
-    : Object.entries(value).map(([name, element]) => `${name}: ${formatValue(element as Value, true)}`);
-  if (parts.length === 0) return "none";
-  return isNested ? `(${parts.join(", ")})` : parts.join(", ");
+    ? value.map((element: Value) => (isTable(element) ? "\n" : "") + formatValue(element))
+    : Object.entries(value).map(([name, element]) => `${formatIdentifier(name)}: ${formatValue(element as Value)}`);
+  const joinParts = (text: string, part: string) => text + (part.startsWith("\n") ? "" : text.includes("\n") ? "\n" : ", ") + part;
+  return parts.length === 0 ? "none" : parts.reduce(joinParts).replaceAll(" \n", "\n");
 }
 
 export function describeRefusal({ code, detail }: ActionResult): string {
-  const text = code.replaceAll("_", " ");
-  return (
-    text.charAt(0).toUpperCase() +
-    text.slice(1) +
-    (detail === null ? "" : `: ${formatValue(detail)}`)
-  );
+  if (code === "refused" && typeof detail === "string") return detail;
+  return formatIdentifier(code) + (detail === null ? "" : `: ${formatValue(detail)}`);
 }
 
-export function describeFields({ fields }: Details): string {
-  return Object.entries(fields)
-    .map(([name, value]) => `${name}: ${formatValue(value)}`)
-    .join(", ");
+/** Returns the label and the text of each field that has a label and is not empty. */
+export function describeFields({ typeName, fields }: Pick<Details, "typeName" | "fields">, world: World): [string, string][] {
+  return [...(world.types.get(typeName)?.fieldLabels ?? [])]
+    .filter(([name]) => (fields[name] ?? "") !== "")
+    .map(([name, label]) => {
+      const value = fields[name];
+      return [label, typeof value === "string" && world.types.has(value) ? formatIdentifier(value) : formatValue(value)]; // As for an attachment.
+    });
 }

@@ -20,9 +20,13 @@ export class Availability {
     return performance.now() - this.#probeStartTime > OUTAGE_THRESHOLD_MS;
   }
 
+  get isResponsive(): boolean {
+    return !this.isInOutage && this.#client.activeGateway !== undefined;
+  }
+
   /** Throws during an outage, or if `waitMs`, the caller's own wait for the city, amounts to one. */
   requireResponsiveCity(waitMs = 0): void {
-    if (this.isInOutage || !this.#client.activeGateway || waitMs > OUTAGE_THRESHOLD_MS) {
+    if (!this.isResponsive || waitMs > OUTAGE_THRESHOLD_MS) {
       throw new OutageError("Not sent: the city is not responding");
     }
   }

@@ -1,14 +1,15 @@
 // Maps key presses to shortcuts in any keyboard layout, and keeps them apart from the focused control's keys.
 
-const CONTROL_SELECTOR = "button, a";
+const CONTROL_SELECTOR = "button, a, summary";
+const TEXT_SELECTOR = "input, textarea, select, [contenteditable]";
 
 export function isInControl({ target }: Event): boolean {
   return target instanceof Element && target.closest(CONTROL_SELECTOR) !== null;
 }
 
-/** Returns false if `event` belongs to the browser, the chat input, or a focused button or link. */
+/** Returns false if `event` belongs to the browser, an input, or a focused button or link. */
 export function isGameKey(event: KeyboardEvent): boolean {
-  if (event.target instanceof HTMLInputElement || event.ctrlKey || event.metaKey || event.altKey) return false;
+  if ((event.target instanceof Element && event.target.closest(TEXT_SELECTOR)) || event.ctrlKey || event.metaKey || event.altKey) return false;
   return !(event.key === "Enter" && isInControl(event));
 }
 

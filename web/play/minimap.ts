@@ -1,14 +1,16 @@
-// The surroundings, with the borders of the simulation nodes' partitions.
+// The panel "map": the surroundings, and in local development the borders of the partitions.
 import { type Client, getTurn, type Pose } from "@nimbara/client";
+import type { Game } from "@nimbara/client/game";
 import { Vector3 } from "three";
-import { getTextColor, OWN_COLOR } from "./appearance.js";
+import { OWN_COLOR } from "./appearance.js";
 import { createArea, overlaps } from "./area.js";
-import { getContext, getElement, setText } from "./dom.js";
-import type { Partition } from "./failover.js";
+import type { Partition } from "./developer_panel.js";
+import { getContext } from "./dom.js";
 import type { Layout } from "./layout.js";
 import type { LoadedLevel } from "./level.js";
 import { findGround } from "./physics/collider.js";
-import { fillArea, fillCircle, fillPolygon } from "./shapes.js";
+import { type Context, fillArea, fillCircle, fillPolygon } from "./shapes.js";
+import { getTextColor } from "./stock/text_color.js";
 
 const PIXELS_PER_METER = 1.5;
 const MAX_RELIEF_SIDE = 1024; // In pixels.
@@ -46,15 +48,7 @@ function extendRelief(level: LoadedLevel): HTMLCanvasElement {
   return image;
 }
 
-/** Shows the position in whole meters, with the height unless that is 0. Its tooltip has the details. */
-export function showPosition({ x, y, z, heading }: Pose, correctionCount: number): void {
-  setText("position", (Math.round(z) === 0 ? [x, y] : [x, y, z]).map(Math.round).join(", "));
-  const degrees = (getTurn(0, heading) * 180) / Math.PI;
-  getElement("position").title = `x ${x.toFixed(2)}, y ${y.toFixed(2)}, z ${z.toFixed(2)}, heading ${degrees.toFixed(0)}°, corrections ${correctionCount}`;
-}
-
-export function drawMinimap(client: Client, pose: Pose, layout: Layout, partitions: Partition[]): void {
-  const context = getContext(getElement<HTMLCanvasElement>("minimap"));
+function drawMap(context: Context, client: Client, pose: Pose, layout: Layout, partitions: Partition[]): void {
   const { x, y, heading } = pose;
   const { width, height } = context.canvas;
   const area = createArea(pose, width / 2 / PIXELS_PER_METER, height / 2 / PIXELS_PER_METER);
@@ -92,4 +86,36 @@ export function drawMinimap(client: Client, pose: Pose, layout: Layout, partitio
     { x: -2, y: 0 },
     { x: -5, y: -5.5 },
   ]);
+}
+
+export class Minimap {
+  readonly #client: Client;
+  readonly #canvas: { current: HTMLCanvasElement | null } = { current: null };
+  readonly #position: { current: HTMLElement | null } = { current: null };
+
+  constructor(game: Game, client: Client) {
+    const h = game.createElement;
+    this.#client = client;
+    game.addPanel({
+      id: "map",
+      area: "right",
+      order: 90,
+      render: () => [h("canvas", { id: "minimap", width: 480, height: 360, ref: this.#canvas }), h("span", { id: "position", ref: this.#position })],
+    });
+  }
+
+  /** Shows the position in whole meters, with the height unless that is 0. Its tooltip has the details. */
+  showPosition({ x, y, z, heading }: Pose, correctionCount: number): void {
+    const label = this.#position.current;
+    if (!label) return;
+    const text = (Math.round(z) === 0 ? [x, y] : [x, y, z]).map(Math.round).join(", ");
+    if (label.textContent !== text) label.textContent = text;
+    const degrees = (getTurn(0, heading) * 180) / Math.PI;
+    label.title = `x ${x.toFixed(2)}, y ${y.toFixed(2)}, z ${z.toFixed(2)}, heading ${degrees.toFixed(0)}°, corrections ${correctionCount}`;
+  }
+
+  drawMap(pose: Pose, layout: Layout, partitions: Partition[]): void {
+    const canvas = this.#canvas.current;
+    if (canvas?.offsetParent) drawMap(getContext(canvas), this.#client, pose, layout, partitions);
+  }
 }

@@ -1,6 +1,6 @@
 // The page's use of postures: the first byte of the animation state is an index into STANCES.
 import type { Client, Posture } from "@nimbara/client";
-import { addShortcutListener } from "./keyboard.js";
+import type { Game } from "@nimbara/client/game";
 import type { Avatar } from "./physics/avatar.js";
 
 const STANCES = ["standing", "crouching", "handsUp", "aiming"] as const;
@@ -20,14 +20,11 @@ export class StanceControls {
   #selectedIndex = 0;
   #aimTimer?: ReturnType<typeof setTimeout>;
 
-  constructor(client: Client, avatar: Avatar) {
+  constructor(game: Game, client: Client, avatar: Avatar) {
     this.#client = client;
     this.#avatar = avatar;
-    addShortcutListener((name) => {
-      if (name !== "X") return;
-      this.#selectedIndex = (this.#selectedIndex + 1) % SELECTABLE_STANCE_COUNT;
-      this.#sendPosture(this.#selectedIndex);
-    });
+    const selectNextStance = () => this.#sendPosture((this.#selectedIndex = (this.#selectedIndex + 1) % SELECTABLE_STANCE_COUNT));
+    game.addKey("X", selectNextStance, "Stance");
   }
 
   /** `pitch` is upward, in radians. */

@@ -12,7 +12,7 @@ import type { Request } from "./gateway_connection.js";
 import { type ConnectionEvent, type ConnectionOptions, GatewayPair } from "./gateway_pair.js";
 import type { Location, LocationInput, Pose, VectorInput } from "./geometry.js";
 import { Movement, type Steering } from "./movement.js";
-import { fetchLevel, formatLevelUrl, type Level } from "./level.js";
+import { downloadFile, formatDownloadUrl, type Level } from "./level.js";
 import { type Details, parseState, type WorldObject } from "./objects.js";
 import type { Posture } from "./posture.js";
 import {
@@ -215,7 +215,7 @@ export class Client extends Emitter<ClientEvents> {
 
   /** Returns where the current gateway serves one of `world.levels`. */
   getLevelUrl(level: Level): string {
-    return formatLevelUrl(this.activeGateway ?? this.standbyGateway ?? this.#firstGateway, level);
+    return formatDownloadUrl(this.activeGateway ?? this.standbyGateway ?? this.#firstGateway, `levels/${level.hash}.glb`);
   }
 
   /**
@@ -223,7 +223,7 @@ export class Client extends Emitter<ClientEvents> {
    * fail or stay silent for 10 s, but none once the world has replaced that level.
    */
   downloadLevel(level: Level, signal?: AbortSignal): Promise<ArrayBuffer> {
-    return fetchLevel(() => {
+    return downloadFile(() => {
       if ([...this.world.levels.values()].some(({ hash }) => hash === level.hash)) {
         return this.getLevelUrl(level);
       }

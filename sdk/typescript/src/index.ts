@@ -7,7 +7,7 @@ export type { Ray } from "./combat.js";
 export type { ConnectionEvent, ConnectionOptions } from "./gateway_pair.js";
 export { getDistance, getTurn } from "./geometry.js";
 export type { Location, LocationInput, Pose, Rectangle, Vector3, VectorInput } from "./geometry.js";
-export type { Level } from "./level.js";
+export { downloadFile, formatDownloadUrl, type Level } from "./level.js";
 export type { Steering } from "./movement.js";
 export type { Details, Item, WorldObject } from "./objects.js";
 export type { Posture } from "./posture.js";
@@ -15,4 +15,4 @@ export type { Inspection, OfferedItem, PrivateState, TradeOffer, TradeSide } fro
 export { SessionEndedError, type SessionEndReason } from "./session_end.js";
 export { type Fields, type Integer, type LargeInteger, makeLargeInteger, type ObjectId, type Value } from "./values.js";
 export type { WebSocketConstructor, WebSocketLike } from "./web_socket.js";
-export type { Building, Kind, ObjectType, World, Zone } from "./world.js";
+export type { Appearance, Building, Kind, ObjectType, World, Zone } from "./world.js";

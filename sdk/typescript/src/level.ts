@@ -15,21 +15,26 @@ export interface Level {
   floorHeight: number;
 }
 
+export function formatHash(hash?: Uint8Array): string {
+  return Array.from(hash ?? [], (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
+
 export function decodeLevel({ model, floorHeight }: proto.Level): Level {
   return {
-    hash: Array.from(model?.hash ?? [], (byte) => byte.toString(16).padStart(2, "0")).join(""),
+    hash: formatHash(model?.hash),
     byteCount: Number(model?.byteCount ?? 0),
     floorHeight: floorHeight / QUANTA_PER_METER,
   };
 }
 
-export function formatLevelUrl(gatewayAddress: string, level: Level): string {
+/** Returns the URL at which a gateway serves `path`, such as "play/". */
+export function formatDownloadUrl(gatewayAddress: string, path: string): string {
   const url = new URL(gatewayAddress.replace(/^ws/i, "http"));
-  url.pathname = `${url.pathname.replace(/\/$/, "")}/levels/${level.hash}.glb`;
+  url.pathname = `${url.pathname.replace(/\/$/, "")}/${path}`;
   return url.href;
 }
 
-// A large level takes any time on a slow link, so only silence ends an attempt.
+// A large file takes any time on a slow link, so only silence ends an attempt.
 async function fetchBytes(url: string, signal?: AbortSignal): Promise<ArrayBuffer> {
   signal?.throwIfAborted();
   const controller = new AbortController();
@@ -57,8 +62,8 @@ async function fetchBytes(url: string, signal?: AbortSignal): Promise<ArrayBuffe
   }
 }
 
-/** Calls `getUrl` for each attempt, because the client may have switched to another gateway. */
-export async function fetchLevel(getUrl: () => string, signal?: AbortSignal): Promise<ArrayBuffer> {
+/** Makes up to 30 attempts. It calls `getUrl` for each, because the client may have switched to another gateway. */
+export async function downloadFile(getUrl: () => string, signal?: AbortSignal): Promise<ArrayBuffer> {
   for (let attemptCount = 1; ; attemptCount++) {
     const url = getUrl();
     try {

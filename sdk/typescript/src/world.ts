@@ -1,7 +1,7 @@
 // The world definition in meters, with the defaults of the custom fields.
 import { equals, fromBinary } from "@bufbuild/protobuf";
 import { decodeRectangle, QUANTA_PER_METER, type Rectangle } from "./geometry.js";
-import { decodeLevel, type Level } from "./level.js";
+import { decodeLevel, formatHash, type Level } from "./level.js";
 import * as proto from "./protocol.js";
 import { decodeValue, type Fields } from "./values.js";
 
@@ -22,6 +22,18 @@ export interface Zone extends Rectangle {
   maxZ: number;
 }
 
+/** How a type is presented. Each path is that of a client file; an absent one is empty. */
+export interface Appearance {
+  modelPath: string;
+  iconPath: string;
+  /** The name of the model's animation, by state. */
+  clips: ReadonlyMap<string, string>;
+  /** Paths, by occasion. */
+  sounds: ReadonlyMap<string, string>;
+  /** The name of the model's node, by the field that names the attached type. */
+  attachments: ReadonlyMap<string, string>;
+}
+
 /** A custom object kind or an item definition. */
 export interface ObjectType {
   name: string;
@@ -32,6 +44,9 @@ export interface ObjectType {
   canFly: boolean;
   publicDefaults: Fields;
   controllerDefaults: Fields;
+  /** By the name of the field. */
+  fieldLabels: ReadonlyMap<string, string>;
+  appearance: Appearance;
 }
 
 export interface World {
@@ -47,6 +62,8 @@ export interface World {
   zones: readonly Zone[];
   types: ReadonlyMap<string, ObjectType>;
   channels: readonly { name: string; isOpen: boolean }[];
+  /** Names the current version of the client files, in hexadecimal; empty without any. */
+  clientDirectoryHash: string;
   /** As received. */
   definition: proto.WorldDefinition;
   content: proto.Content;
@@ -57,6 +74,17 @@ export const CHARACTER_TYPE_NAME = "character";
 
 export function decodeKind(kind: number): Kind {
   return (proto.Kind[kind]?.toLowerCase() ?? "unknown") as Kind;
+}
+
+function decodeAppearance(appearance?: proto.Appearance): Appearance {
+  const decodeEntries = (entries: proto.Appearance_Entry[] = []) => new Map(entries.map(({ key, value }) => [key, value]));
+  return {
+    modelPath: appearance?.modelPath ?? "",
+    iconPath: appearance?.iconPath ?? "",
+    clips: decodeEntries(appearance?.clips),
+    sounds: decodeEntries(appearance?.sounds),
+    attachments: decodeEntries(appearance?.attachments),
+  };
 }
 
 function decodeType(type: proto.TypeDefinition): ObjectType {
@@ -75,6 +103,8 @@ function decodeType(type: proto.TypeDefinition): ObjectType {
     canFly: type.canFly,
     publicDefaults: collectDefaults(PUBLIC),
     controllerDefaults: collectDefaults(CONTROLLER),
+    fieldLabels: new Map(type.fields.filter(({ label }) => label).map(({ name, label }) => [name, label])),
+    appearance: decodeAppearance(type.appearance),
   };
 }
 
@@ -101,6 +131,7 @@ export function decodeWorld(definition: proto.WorldDefinition): World {
     })),
     types: new Map(content.types.map((type) => [type.name, decodeType(type)])),
     channels: content.channels.map(({ name, isOpen }) => ({ name, isOpen })),
+    clientDirectoryHash: formatHash(definition.clientDirectory?.hash),
     definition,
     content,
   };

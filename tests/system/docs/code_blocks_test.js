@@ -5,6 +5,7 @@ import fs from "node:fs";
 import path from "node:path";
 import { test } from "node:test";
 import { waitUntil } from "../../audit/support.js";
+import { makeWardrobeFiles } from "../play/generated_assets.js";
 import { ProcessGroup, requireCommand } from "../support/process_group.js";
 import { ROOT, listCodeBlocks, listPages } from "./pages.js";
 
@@ -31,6 +32,7 @@ await test("every block of world files is valid", async () => {
   const settings = fs.readFileSync(`${world.directory}/world.toml`, "utf8").replace(/^\[players\]\n(.+\n)*/m, "");
   fs.mkdirSync(`${world.directory}/map`);
   for (const name of ["city", "casino"]) fs.copyFileSync(`${ROOT}/tests/system/play/terrace.glb`, `${world.directory}/map/${name}.glb`);
+  world.writeFiles(Object.fromEntries(Object.entries(makeWardrobeFiles()).filter(([name]) => name.startsWith("client/"))));
   // blender.md has a whole world.toml, which tests/system/play/level_test.js runs.
   for (const [page, block] of findBlocks("toml", (text) => !isClusterConfiguration(text) && !text.includes("bounds_m"))) {
     world.writeFiles({ "world.toml": `${settings}\n${block}` });
@@ -74,10 +76,11 @@ await test("every JSON block parses", () => {
   for (const [page, block] of findBlocks("json")) assert.doesNotThrow(() => JSON.parse(block), page);
 });
 
-await test("every TypeScript block has no type error", () => {
+await test("every TypeScript block and client script has no type error", () => {
   const project = new ProcessGroup();
   project.writeFiles({
     ...Object.fromEntries(findBlocks("ts").map(([page, block], index) => [`${page}-${index}.mts`, block])),
+    ...Object.fromEntries(findBlocks("js", (text) => text.includes("@nimbara/client/game")).map(([page, block], index) => [`${page}-${index}.mjs`, block])),
     // What the excerpts leave out.
     "context.d.mts": `import * as library from "@nimbara/client";
       declare global {
@@ -86,8 +89,8 @@ await test("every TypeScript block has no type error", () => {
       }`,
   });
   fs.symlinkSync(`${ROOT}/node_modules`, `${project.directory}/node_modules`);
-  const files = fs.readdirSync(project.directory).filter((name) => name.endsWith(".mts"));
-  const { status, stdout } = spawnSync(`${ROOT}/node_modules/.bin/tsc`, ["--strict", "--noEmit", "--skipLibCheck", "--module", "nodenext", "--types", "node", ...files],
+  const files = fs.readdirSync(project.directory).filter((name) => /\.m[jt]s$/.test(name));
+  const { status, stdout } = spawnSync(`${ROOT}/node_modules/.bin/tsc`, ["--strict", "--checkJs", "--noEmit", "--skipLibCheck", "--module", "nodenext", "--types", "node", ...files],
     { cwd: project.directory, encoding: "utf8" });
   assert.equal(status, 0, stdout);
 });

@@ -5,9 +5,9 @@ import { LocalCity, waitUntil } from "../typescript/local_city.js";
 
 export const TIMEOUT_MS = 120_000;
 
-export function launchBrowser() {
+export function launchBrowser(extraArguments = []) {
   const executablePath = execFileSync("sh", ["-c", "command -v chromium"]).toString().trim();
-  return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+  return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic", ...extraArguments] });
 }
 
 export async function runInCity(options, play) {
@@ -40,15 +40,24 @@ export class PlayerPage {
     return this;
   }
 
-  async loadPage(browser, city, name, pageOptions = { viewport: { width: 960, height: 600 } }, query = "") {
+  loadPage(browser, city, name, pageOptions, query = "") {
+    return this.loadUrl(browser, city.output.match(/^Play: (.*)$/m)[1] + (name ? `?name=${name}${query}` : ""), pageOptions);
+  }
+
+  async loadUrl(browser, url, pageOptions = { viewport: { width: 960, height: 600 } }) {
     this.page = await browser.newPage(pageOptions);
     this.page.setDefaultTimeout(TIMEOUT_MS);
     this.page.on("pageerror", (error) => this.errors.push(error.message));
     this.page.on("console", (message) => {
       if (message.text().includes("Content Security Policy")) this.errors.push(message.text());
     });
-    await this.page.goto(city.output.match(/^Play: (.*)$/m)[1] + (name ? `?name=${name}${query}` : ""));
+    await this.page.goto(url);
     return this;
+  }
+
+  async saveScreenshot(name) {
+    const directory = process.env.NIMBARA_SCREENSHOT_DIRECTORY;
+    if (directory) await this.page.screenshot({ path: `${directory}/${name}.png` });
   }
 
   async waitForText(selector, text) {

@@ -5,7 +5,9 @@ import { hashId, hashNumbers, OWN_COLOR, selectElement } from "../appearance.js"
 import { getContext } from "../dom.js";
 import type { Avatar } from "../physics/avatar.js";
 import { getStance } from "../stance.js";
+import { ClipPlayer } from "./clip_player.js";
 import type { Palette } from "./model_batch.js";
+import type { Outfit } from "./type_models.js";
 
 const BRIGHT_COLORS = [0xe5534b, 0xf0883e, 0x2f9e8f, 0x3d7fe0, 0x9b6ddf, 0xe46aa7, 0x4aa84f] as const;
 const MUTED_COLORS = [0x7f8ca3, 0xa3927a, 0x5f7089, 0xc4c7cc, 0x7c9683, 0x9a7c8a] as const;
@@ -28,6 +30,14 @@ export interface Figure {
   /** From hanging, in radians. */
   armAngle: number;
   heightScale: number;
+  /** In m/s, smoothed. */
+  speed: number;
+  /** From 0 to 1. */
+  readonly clipPhase: number;
+  readonly clipPlayer: ClipPlayer;
+  /** Absent for a built-in model. It is current if `outfitVersion` is that of TypeModels. */
+  outfit?: Outfit;
+  outfitVersion: number;
 }
 
 export function isPerson({ kind }: WorldObject): boolean {
@@ -69,15 +79,19 @@ export class Figures {
   constructor(client: Client) {
     client.watchObjects((object) => {
       const palette = selectPalette(object, object === client.self);
-      this.#figures.set(object, { object, palette, pose: client.getPose(object), stridePhase: hashId(object.id), strideAmplitude: 0, armAngle: 0, heightScale: 1 });
+      const seed = hashId(object.id);
+      this.#figures.set(object, {
+        object, palette, pose: client.getPose(object), stridePhase: seed, strideAmplitude: 0, armAngle: 0, heightScale: 1,
+        speed: 0, clipPhase: hashNumbers(seed, 4), clipPlayer: new ClipPlayer(), outfit: undefined, outfitVersion: -1,
+      });
       return () => this.#figures.delete(object);
     });
-    const refreshPalette = (object: WorldObject) => {
+    const refreshFigure = (object: WorldObject) => {
       const figure = this.#figures.get(object);
-      if (figure) figure.palette = selectPalette(object, object === client.self);
+      if (figure) Object.assign(figure, { palette: selectPalette(object, object === client.self), outfitVersion: -1 });
     };
-    client.on("change", refreshPalette);
-    client.on("world", () => client.objects.forEach(refreshPalette));
+    client.on("change", refreshFigure);
+    client.on("world", () => client.objects.forEach(refreshFigure));
   }
 
   /** `elapsed` is the time since the last call, in s. */
@@ -87,6 +101,7 @@ export class Figures {
       const pose = avatar.getPose(figure.object, now);
       const speed = Math.min(8, Math.hypot(pose.x - figure.pose.x, pose.y - figure.pose.y) / elapsed || 0);
       figure.pose = pose;
+      figure.speed = MathUtils.damp(figure.speed, speed, STANCE_RATE, elapsed);
       figure.stridePhase += (5 + 1.1 * speed) * elapsed;
       figure.strideAmplitude = MathUtils.damp(figure.strideAmplitude, Math.min(MAX_SWING_ANGLE, 0.33 * Math.sqrt(speed)), 10, elapsed);
       const { posture } = figure.object;

@@ -1,6 +1,7 @@
-// A third-person camera that the mouse turns and zooms, and that stays in front of walls.
+// A third-person camera that the mouse or two fingers turn and zoom, and that stays in front of walls.
 import { getTurn, type Pose } from "@nimbara/client";
 import { MathUtils, PerspectiveCamera, Ray, Vector3 } from "three";
+import type { Point } from "../area.js";
 import { castRay, type Solids } from "../physics/collider.js";
 
 export const VIEW_DISTANCE = 280; // In meters, as are the next five.
@@ -23,30 +24,23 @@ export class FollowCamera {
   #requestedDistance = 10;
   #pitch = this.#requestedPitch;
   #distance = this.#requestedDistance;
-  #isDragging = false;
+  readonly #pointers = new Map<number, Point>(); // Those that are pressed, by id.
 
   constructor(canvas: HTMLCanvasElement) {
     this.camera.up.set(0, 0, 1);
-    canvas.addEventListener("pointerdown", ({ pointerId }) => {
-      canvas.setPointerCapture(pointerId);
-      this.#isDragging = true;
+    canvas.addEventListener("pointerdown", (event) => {
+      canvas.setPointerCapture(event.pointerId);
+      this.#pointers.set(event.pointerId, event);
     });
-    canvas.addEventListener("lostpointercapture", () => (this.#isDragging = false));
-    canvas.addEventListener("pointermove", ({ movementX, movementY }) => {
-      if (!this.#isDragging) return;
-      this.heading -= movementX * RADIANS_PER_PIXEL;
-      this.#requestedPitch = MathUtils.clamp(this.#requestedPitch + movementY * RADIANS_PER_PIXEL, MIN_PITCH, MAX_PITCH);
-    });
-    const changeZoom = ({ deltaY }: WheelEvent) => {
-      this.#requestedDistance = MathUtils.clamp(this.#requestedDistance * Math.exp(deltaY / 800), MIN_DISTANCE, MAX_DISTANCE);
-    };
-    canvas.addEventListener("wheel", changeZoom, { passive: true });
+    for (const name of ["pointerup", "pointercancel"] as const) canvas.addEventListener(name, ({ pointerId }) => this.#pointers.delete(pointerId));
+    canvas.addEventListener("pointermove", (event) => this.#followPointer(event));
+    canvas.addEventListener("wheel", ({ deltaY }) => this.#scaleDistance(Math.exp(deltaY / 800)), { passive: true });
   }
 
   /** `vehicleSpeed` is in m/s, and absent on foot. `elapsed` is the time since the last call, in s. */
   followPose(pose: Pose, vehicleSpeed: number | undefined, solids: Solids, elapsed: number): void {
     const getWeight = (rate: number) => 1 - Math.exp(-rate * elapsed);
-    if (vehicleSpeed && !this.#isDragging) this.heading += getTurn(this.heading, pose.heading) * getWeight(3);
+    if (vehicleSpeed && this.#pointers.size === 0) this.heading += getTurn(this.heading, pose.heading) * getWeight(3);
     this.focus.set(pose.x, pose.y, pose.z + FOCUS_HEIGHT);
     const distance = this.#requestedDistance * (vehicleSpeed === undefined ? 1 : 1.1 + vehicleSpeed / 80);
     // Below a ceiling, a lower camera is better than a nearer one.
@@ -60,6 +54,20 @@ export class FollowCamera {
     this.camera.aspect = innerWidth / innerHeight;
     this.camera.updateProjectionMatrix();
     this.camera.updateMatrixWorld();
+  }
+
+  #followPointer(event: PointerEvent): void {
+    const previous = this.#pointers.get(event.pointerId);
+    if (!previous) return;
+    this.#pointers.set(event.pointerId, event);
+    const other = [...this.#pointers.values()].find((pointer) => pointer !== event);
+    if (other) return this.#scaleDistance(Math.hypot(previous.x - other.x, previous.y - other.y, 1) / Math.hypot(event.x - other.x, event.y - other.y, 1));
+    this.heading -= (event.x - previous.x) * RADIANS_PER_PIXEL;
+    this.#requestedPitch = MathUtils.clamp(this.#requestedPitch + (event.y - previous.y) * RADIANS_PER_PIXEL, MIN_PITCH, MAX_PITCH);
+  }
+
+  #scaleDistance(factor: number): void {
+    this.#requestedDistance = MathUtils.clamp(this.#requestedDistance * factor, MIN_DISTANCE, MAX_DISTANCE);
   }
 
   // It leads from the focus to the camera.

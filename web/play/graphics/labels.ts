@@ -22,8 +22,9 @@ function hasNameTag({ kind, name }: WorldObject): boolean {
 }
 
 // Returns the point above the figure, unless it is off the screen or behind a wall.
-function findAnchor({ object, pose }: Figure, camera: Camera, solids: Solids): Point | undefined {
-  const { x, y, z } = new Vector3(pose.x, pose.y, pose.z + (object.kind === "shop" ? 2.8 : object.kind === "door" ? 2.4 : 1.9)).project(camera);
+function findAnchor({ object, pose, outfit }: Figure, camera: Camera, solids: Solids): Point | undefined {
+  const height = outfit ? outfit.bounds.max.z + 0.2 : object.kind === "shop" ? 2.8 : object.kind === "door" ? 2.4 : 1.9;
+  const { x, y, z } = new Vector3(pose.x, pose.y, pose.z + height).project(camera);
   if (Math.max(Math.abs(x), Math.abs(y), Math.abs(z)) > 1) return undefined;
   const offset = new Vector3(pose.x, pose.y, pose.z + 1.6).sub(camera.position);
   const distance = offset.length() - 0.6;

@@ -19,6 +19,8 @@ export interface SurfaceOptions {
   flatShading?: boolean;
   /** For the geometry of a ModelBatch. */
   isModel?: boolean;
+  /** For the geometry of a BakedBatch. A tinted surface is multiplied by its instance's color. */
+  baked?: { jointTexture: Texture; firstJoint: number; isSkinned: boolean; isTinted: boolean };
   /** The surface is translucent where it would hide this point. */
   focus?: Vector3;
 }
@@ -45,6 +47,33 @@ attribute vec3 part;
 attribute vec4 palette;
 attribute vec2 limbAngles; // The swing of every limb, and the raise of the arms.
 #endif
+#ifdef IS_BAKED
+uniform highp sampler2D jointTexture;
+uniform int firstJoint;
+attribute mat4 placement;
+attribute vec4 animation; // The row, the former row, its weight, and the color as 0xRRGGBB.
+#ifdef IS_SKINNED
+attribute vec4 skinIndex, skinWeight;
+#endif
+
+mat3x4 readJoint(float joint, float row) {
+  ivec2 texel = ivec2(3 * (firstJoint + int(joint)), int(row));
+  return mat3x4(texelFetch(jointTexture, texel, 0), texelFetch(jointTexture, texel + ivec2(1, 0), 0), texelFetch(jointTexture, texel + ivec2(2, 0), 0));
+}
+
+// Returns the first three rows of the vertex's transform, as columns.
+mat3x4 readPose(float row) {
+#ifdef IS_SKINNED
+  mat3x4 pose = skinWeight.x * readJoint(skinIndex.x, row);
+  for (int index = 1; index < 4; ++index) {
+    if (skinWeight[index] > 0.0) pose += skinWeight[index] * readJoint(skinIndex[index], row);
+  }
+  return pose;
+#else
+  return readJoint(0.0, row);
+#endif
+}
+#endif
 
 void main() {
   vec3 localPosition = position, localNormal = normal;
@@ -61,6 +90,16 @@ void main() {
   localNormal.xz = swing * normal.xz;
 #endif
   mat4 transform = modelMatrix;
+#ifdef IS_BAKED
+  mat3x4 pose = readPose(animation.x);
+  if (animation.z > 0.0) pose += animation.z * (readPose(animation.y) - pose);
+  localPosition = vec4(position, 1) * pose;
+  localNormal = vec4(normal, 0) * pose;
+  transform *= placement;
+#ifdef IS_TINTED
+  vColor.rgb *= vec3((ivec3(animation.w) >> ivec3(16, 8, 0)) & 255) / 255.0;
+#endif
+#endif
 #ifdef USE_INSTANCING
   transform *= instanceMatrix;
 #endif
@@ -109,14 +148,14 @@ void main() {
 }`;
 
 export function createMaterial(options: SurfaceOptions): ShaderMaterial {
-  const { color = new Color(), opacity = 1, map, alphaTest = 0, vertexColors = false, flatShading = false, isModel = false, focus } = options;
+  const { color = new Color(), opacity = 1, map, alphaTest = 0, vertexColors = false, flatShading = false, isModel = false, baked, focus } = options;
   if (map) Object.assign(map, { colorSpace: NoColorSpace }).updateMatrix();
   return new ShaderMaterial({
     vertexShader: VERTEX_SOURCE,
     fragmentShader: FRAGMENT_SOURCE,
     vertexColors,
     shadowSide: DoubleSide,
-    defines: { HAS_MAP: !!map, HAS_ALPHA_TEST: alphaTest > 0, HAS_FOCUS: !!focus, IS_FLAT: flatShading, IS_MODEL: isModel },
+    defines: { HAS_MAP: !!map, HAS_ALPHA_TEST: alphaTest > 0, HAS_FOCUS: !!focus, IS_FLAT: flatShading, IS_MODEL: isModel, IS_BAKED: !!baked, IS_SKINNED: !!baked?.isSkinned, IS_TINTED: !!baked?.isTinted },
     uniforms: {
       baseColor: { value: [...color.clone().convertLinearToSRGB(), opacity] },
       horizonColor: { value: HORIZON_COLOR.clone().convertLinearToSRGB() },
@@ -129,6 +168,7 @@ export function createMaterial(options: SurfaceOptions): ShaderMaterial {
         },
       },
       ...(map && { map: { value: map }, mapTransform: { value: map.matrix } }),
+      ...(baked && { jointTexture: { value: baked.jointTexture }, firstJoint: { value: baked.firstJoint } }),
       ...(focus && { focus: { value: focus } }),
     },
   });

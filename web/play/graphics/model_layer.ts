@@ -1,6 +1,6 @@
 // Selects the visible objects and trees and their level of detail, and fills the models' batches.
 import type { Pose } from "@nimbara/client";
-import { BoxGeometry, type Camera, CircleGeometry, Color, Euler, Float32BufferAttribute, Frustum, Group, Matrix4, Mesh, MeshBasicMaterial, Quaternion, RingGeometry, Sphere, Vector3 } from "three";
+import { BoxGeometry, type Camera, CircleGeometry, Color, Float32BufferAttribute, Frustum, Group, Matrix4, Mesh, MeshBasicMaterial, Quaternion, RingGeometry, Sphere, Vector3 } from "three";
 import { OWN_COLOR } from "../appearance.js";
 import { findGround, type Solids } from "../physics/collider.js";
 import { type Figure, isPerson, isVehicle } from "./figures.js";
@@ -9,6 +9,7 @@ import { createPalette, ModelBatch } from "./model_batch.js";
 import { createModels } from "./models.js";
 import { SHADOW_RADIUS } from "./renderer.js";
 import type { Tree } from "./trees.js";
+import type { Outfit, TypeModels } from "./type_models.js";
 
 // In meters from the camera, for a person. They grow with the square root of a model's size.
 const DISTANCES = { low: { detailed: 24, visible: 110 }, high: { detailed: 70, visible: 220 } };
@@ -17,6 +18,7 @@ const LOCKED_DOOR_PALETTE = createPalette("#b5443c");
 const UNLOCKED_DOOR_PALETTE = createPalette("#2f7d68");
 const OPEN_DOOR_ANGLE = 1.75;
 const TRACER_DURATION_MS = 150;
+const LYING_TRANSFORM = new Matrix4().makeRotationY(-Math.PI / 2).setPosition(0.9, 0, 0.15);
 const UP = new Vector3(0, 0, 1);
 
 type Batches = Record<keyof ReturnType<typeof createModels>, ModelBatch>;
@@ -40,13 +42,17 @@ export class ModelLayer {
   readonly #tracer = new Mesh(new BoxGeometry(0.05, 0.05, 1).translate(0, 0, 0.5), createMaterial({ color: new Color("#8fdcff") }));
   readonly #distances;
   readonly #camera: Camera;
+  readonly #typeModels: TypeModels;
   readonly #frustum = new Frustum();
   readonly #bounds = new Sphere();
   readonly #transform = new Matrix4();
+  readonly #roll = new Matrix4();
+  readonly #scale = new Vector3();
   #includesShadowCasters = false;
   #tracerEndTime = 0;
 
-  constructor(camera: Camera, focus: Vector3, isHighQuality: boolean) {
+  constructor(camera: Camera, focus: Vector3, isHighQuality: boolean, typeModels: TypeModels) {
+    this.#typeModels = typeModels;
     this.#camera = camera;
     this.#distances = DISTANCES[isHighQuality ? "high" : "low"];
     const material = createMaterial({ isModel: true, vertexColors: true });
@@ -58,15 +64,16 @@ export class ModelLayer {
       return [name, batch] as const;
     });
     this.#batches = Object.fromEntries(entries) as Batches;
-    this.group.add(this.#contactShadows.mesh, this.#tracer, ...this.#markers);
+    this.group.add(this.#contactShadows.mesh, this.#tracer, typeModels.group, ...this.#markers);
   }
 
   /** With `includesShadowCasters`, it also adds what is outside the view, but near enough to cast a shadow. */
   updateInstances(figures: Figure[], trees: Tree[], solids: Solids, includesShadowCasters: boolean): void {
     this.#includesShadowCasters = includesShadowCasters;
     this.#frustum.setFromProjectionMatrix(this.#transform.multiplyMatrices(this.#camera.projectionMatrix, this.#camera.matrixWorldInverse));
-    this.#tracer.visible = performance.now() < this.#tracerEndTime;
-    for (const figure of figures) this.#addFigure(figure, solids);
+    const now = performance.now();
+    this.#tracer.visible = now < this.#tracerEndTime;
+    for (const figure of figures) this.#addFigure(figure, solids, now);
     for (const tree of trees) {
       const detail = this.#selectDetail(tree, 3.5 * tree.scale);
       if (detail === "hidden") continue;
@@ -74,6 +81,7 @@ export class ModelLayer {
       this.#batches[detail === "full" ? "tree" : "distantTree"].addInstance(transform, tree.palette);
     }
     for (const batch of [...Object.values(this.#batches), this.#contactShadows]) batch.commitInstances();
+    this.#typeModels.commitInstances();
   }
 
   showTracer(start: Vector3, end: Vector3): void {
@@ -110,28 +118,45 @@ export class ModelLayer {
     return this.#transform.setPosition(x, y, z);
   }
 
-  #addFigure(figure: Figure, solids: Solids): void {
+  #addFigure(figure: Figure, solids: Solids, now: number): void {
     const { object, pose, palette } = figure;
     const { kind } = object;
+    if (figure.outfitVersion !== this.#typeModels.version) {
+      figure.outfit = this.#typeModels.findOutfit(object);
+      figure.outfitVersion = this.#typeModels.version;
+    }
+    const { outfit } = figure;
     const batches = this.#batches;
-    const detail = this.#selectDetail(pose, isVehicle(object) || kind === "shop" ? 2.5 : 1);
+    const detail = this.#selectDetail(pose, Math.max(isVehicle(object) || kind === "shop" ? 2.5 : 1, isPerson(object) ? 0 : 2 * (outfit?.radius ?? 0)));
     if (detail === "hidden") return;
-    if (kind === "door") return this.#addDoor(figure);
+    if (kind === "door") return outfit ? this.#addOutfit(figure, outfit, this.#setTransform(pose), now) : this.#addDoor(figure);
     const ground = detail === "full" ? findGround(solids, new Vector3().copy(pose)) : undefined;
     if (ground) {
       const size = isVehicle(object) ? new Vector3(3.4, 1.8, 1) : isPerson(object) ? new Vector3(0.55, 0.55, 1) : new Vector3(1.3, 1.3, 1);
       this.#contactShadows.addInstance(this.#setTransform({ ...pose, z: ground.height }, ground.normal).scale(size), palette);
     }
-    if (isVehicle(object)) {
-      batches[ground ? "car" : "distantCar"].addInstance(this.#setTransform(pose, ground?.normal), palette);
+    const transform = this.#setTransform(pose, isVehicle(object) ? ground?.normal : undefined);
+    if (isPerson(object)) {
+      if (this.#bounds.center.distanceTo(this.#camera.position) <= MIN_PERSON_DISTANCE) return;
+      // A model without the clip lies or crouches as a built-in figure does.
+      if (object.health > 0) transform.multiply(this.#roll.makeRotationX(object.posture.roll));
+      else if (!outfit?.clips.has("incapacitated")) transform.multiply(LYING_TRANSFORM);
+      if (!outfit?.clips.has("crouch")) transform.scale(this.#scale.set(1, 1, figure.heightScale));
+    }
+    if (outfit) {
+      this.#addOutfit(figure, outfit, transform, now);
+    } else if (isVehicle(object)) {
+      batches[ground ? "car" : "distantCar"].addInstance(transform, palette);
     } else if (kind === "shop" || kind === "container" || kind === "prop") {
-      batches[kind].addInstance(this.#setTransform(pose), palette);
-    } else if (isPerson(object) && this.#bounds.center.distanceTo(this.#camera.position) > MIN_PERSON_DISTANCE) {
-      const transform = this.#setTransform(pose);
-      if (object.health === 0) transform.multiply(new Matrix4().makeRotationFromEuler(new Euler(0, -Math.PI / 2, 0)).setPosition(0.9, 0, 0.15));
-      else transform.multiply(new Matrix4().makeRotationX(object.posture.roll)).scale(new Vector3(1, 1, figure.heightScale));
+      batches[kind].addInstance(transform, palette);
+    } else if (isPerson(object)) {
       batches[ground ? "person" : "distantPerson"].addInstance(transform, palette, figure.strideAmplitude * Math.sin(figure.stridePhase), figure.armAngle);
     }
+  }
+
+  #addOutfit({ object, speed, clipPhase, clipPlayer, palette }: Figure, { clips, batches }: Outfit, transform: Matrix4, now: number): void {
+    clipPlayer.advanceClip(clips, object, speed, now, clipPhase);
+    for (const batch of batches) batch.addInstance(transform, clipPlayer, palette[0]);
   }
 
   #addDoor({ object, pose, palette }: Figure): void {

@@ -2,6 +2,7 @@
 import type { Client, WorldObject } from "@nimbara/client";
 import { Raycaster, Vector2, Vector3 } from "three";
 import { createArea, overlaps, type Point } from "../area.js";
+import type { ClientFiles } from "../client_files.js";
 import { getElement } from "../dom.js";
 import type { Layout } from "../layout.js";
 import { type Avatar, findOwnVehicle } from "../physics/avatar.js";
@@ -15,9 +16,11 @@ import { listFigureHits } from "./picking.js";
 import { Renderer } from "./renderer.js";
 import { Scenery } from "./scenery.js";
 import { listTrees, type Tree } from "./trees.js";
+import { TypeModels } from "./type_models.js";
 
-const REBUILD_DISTANCE = 50; // In meters, as is the next.
+const REBUILD_DISTANCE = 50; // In meters, as are the next two.
 const TREE_RADIUS = 220;
+const CHEST_HEIGHT = 1.2;
 const MAX_CLICK_DRIFT_PX = 5; // A press that moves further turns the camera.
 const MAX_FRAME_DURATION_S = 0.25;
 
@@ -29,10 +32,10 @@ interface Surroundings {
   trees: Tree[];
 }
 
-function createGraphics(canvas: HTMLCanvasElement, { camera, focus }: FollowCamera) {
+function createGraphics(canvas: HTMLCanvasElement, { camera, focus }: FollowCamera, client: Client, files: ClientFiles) {
   const renderer = new Renderer(canvas);
   const scenery = new Scenery(renderer.isHighQuality);
-  const models = new ModelLayer(camera, focus, renderer.isHighQuality);
+  const models = new ModelLayer(camera, focus, renderer.isHighQuality, new TypeModels(client, files, renderer.isHighQuality));
   renderer.scene.add(scenery.group, models.group);
   return { renderer, scenery, models };
 }
@@ -53,14 +56,14 @@ export class Scene {
   #isDrawing = false;
   #frameTime = performance.now();
 
-  constructor(client: Client, avatar: Avatar) {
+  constructor(client: Client, avatar: Avatar, files: ClientFiles) {
     this.#client = client;
     this.#avatar = avatar;
     this.#figures = new Figures(client);
     const canvas = getElement<HTMLCanvasElement>("scene");
     this.view = new FollowCamera(canvas);
     try {
-      this.#graphics = createGraphics(canvas, this.view);
+      this.#graphics = createGraphics(canvas, this.view, client, files);
     } catch (error) {
       this.failure = `The city can't be drawn: ${(error as Error).message}`;
     }
@@ -85,6 +88,12 @@ export class Scene {
     // The shot comes from another side than the camera's ray, so it is aimed at the victim's axis.
     if (hit) position.set(hit.figure.pose.x, hit.figure.pose.y, position.z);
     return { position, figure: hit?.figure };
+  }
+
+  /** Returns the chest of the selected person. */
+  findSelectedAimPoint(): { position: Vector3; figure: Figure } | undefined {
+    const figure = this.#visibleFigures.find(({ object }) => object === this.selected && object !== this.#client.self && isPerson(object));
+    return figure && { position: new Vector3(0, 0, CHEST_HEIGHT).add(figure.pose), figure };
   }
 
   showTracer(start: Vector3, end: Vector3): void {

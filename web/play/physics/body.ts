@@ -68,6 +68,8 @@ export class Body {
         if (entersBox(solids, this.position, target)) return false;
         this.position.copy(target);
         return true;
+      } else if (displacement.z > 0) {
+        return false; // The push of a sloped ceiling would add to the horizontal speed.
       }
     }
     return false;

@@ -14,7 +14,7 @@ function listElementsAbove(target: Element): Element[] {
   return [...(isBlock ? siblings.slice(0, siblings.indexOf(target)) : []), ...listElementsAbove(parent)];
 }
 
-// An animation changes no attribute, so updateChildren keeps the element.
+// An animation changes no attribute, so no rendering removes it.
 function lockHeight(element: Element): Animation {
   const height = getComputedStyle(element).height;
   return element.animate({ minHeight: height, maxHeight: height }, { fill: "forwards" });
@@ -50,7 +50,7 @@ export function startPointerAnchor(): void {
   });
 }
 
-/** Returns the index of the child of `list` that the pointer or the latest touch is on, or -1. */
-export function findHoveredIndex(list: Element): number {
-  return [...list.children].findIndex((row) => hoveredPath.includes(row));
+/** Returns the index of the child of the element `listId` that the pointer or the latest touch is on, or -1. */
+export function findHoveredIndex(listId: string): number {
+  return [...(document.getElementById(listId)?.children ?? [])].findIndex((row) => hoveredPath.includes(row));
 }
