@@ -88,9 +88,9 @@ await test("every key and command of docs/guides/play.md works in the demo city"
     await bob.waitForText("#messages", "[radio] ada: Over");
     await ada.runCommand("/leave radio", "/leave: done");
     await ada.runCommand("/to radio Out", "Not a member");
-    await ada.runCommand('/echo amount=5 note="for you"', 'amount: 5, note: "for you"');
-    await ada.runCommand("/echo 5 word true #12", '5, "word", true, #12');
-    await ada.runCommand('/echo {"items": [1, 2]}', "items: (1, 2)");
+    await ada.runCommand('/echo amount=5 note="for you"', "Amount: 5, Note: for you");
+    await ada.runCommand("/echo 5 word true #12", "5, word, yes, #12");
+    await ada.runCommand('/echo {"items": [1, 2]}', "Items: 1, 2");
 
     await ada.walkTo(853, 1186);
     await ada.waitForText("#contents", "Pizza");
@@ -123,9 +123,9 @@ await test("every key and command of docs/guides/play.md works in the demo city"
     await bob.page.mouse.move(width / 2, height / 2);
     await bob.page.mouse.wheel(0, -500);
     await bob.page.mouse.click(width / 2, height / 2);
-    await bob.runCommand("/echo", 'target: "bob"');
+    await bob.runCommand("/echo", "Target: bob");
 
-    await bob.page.locator("#offer-card").waitFor({ state: "hidden" }); // The pizza's offer expires.
+    await bob.page.locator("#trade").waitFor({ state: "hidden" }); // The pizza's offer expires.
     assert.deepEqual([...ada.errors, ...bob.errors], []);
   });
 });
@@ -183,7 +183,7 @@ await test("two players share the starter world", () => {
 
     await first.submitChat("/buy_coffee");
     await first.waitForText("#messages", "/buy_coffee: 1");
-    await first.waitForText("#fields", "coffee_count1");
+    await first.waitForText("#fields", "Coffees1");
     await first.submitChat("/no_such_action");
     await first.waitForText("#messages", "Unknown action");
 

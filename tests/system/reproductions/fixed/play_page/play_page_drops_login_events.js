@@ -7,4 +7,4 @@ local function greet_player(player) nimbara.emit_event("notice", {text = "Welcom
 ${IS_CONTROL ? 'nimbara.define_action("greet", greet_player)' : "nimbara.on_login(greet_player)"}`);
 const player = await city.openGuestPage("ada");
 if (IS_CONTROL) await player.sendCommand("/greet");
-expectEqual("whether the chat box shows the event", await pollCondition(() => player.page.getByText("notice: Welcome").isVisible(), 20_000), true);
+expectEqual("whether the chat box shows the event", await pollCondition(() => player.page.locator("#messages").getByText("Welcome").isVisible(), 20_000), true);

@@ -13,7 +13,7 @@ const advanceClock = () => page.evaluate(() => {
   performance.now = () => readTime() + 6000;
 });
 
-expectEqual("a table in a result", await player.sendCommand("/list"), '/list: entries: ((plate: "PA1"), (plate: "PA2"))');
+expectEqual("a table in a result", await player.sendCommand("/list"), "/list: Entries:\nPlate: PA1\nPlate: PA2");
 
 for (const type of ["watch", "camera"]) await player.sendCommand(`/mint type=${type}`);
 await player.waitForText("#items", "camera");
