@@ -8,7 +8,7 @@ local MAX_LISTING_COUNT = 20 -- Per seller.
 
 nimbara.define_action("auction", function(seller, arguments)
   check.require_uncuffed(seller)
-  local item_type = check.get_text(arguments, "item", 64)
+  local item_type = check.get_item_type(arguments, "item")
   local item = nimbara.find_item(seller, item_type) or nimbara.refuse("item= must name an item that you hold")
   local price = check.get_integer(arguments, "price", 1, MAX_PRICE)
   -- A query sees the seller's earlier actions, so a burst of them can't exceed the limit.
@@ -34,7 +34,7 @@ end
 nimbara.define_action("listings", function(player, arguments)
   local index, equal = "by_seller", {seller = player}
   if check.get_value(arguments, "item") ~= nil then
-    index, equal = "by_price", {item_type = check.get_text(arguments, "item", 64)}
+    index, equal = "by_price", {item_type = check.get_item_type(arguments, "item")}
   end
   -- Each read of a distant listing or seller borrows it, so only the page's first offer is checked.
   local has_offer = false

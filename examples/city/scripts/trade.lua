@@ -13,7 +13,7 @@ local MAX_OFFER_COUNT_PER_SELLER = 8
 -- `item` is an item's id, or the name of a type.
 local function find_own_item(player, arguments)
   local item = check.get_value(arguments, "item")
-  if type(item) == "string" then item = nimbara.find_item(player, item) end
+  if type(item) == "string" then item = nimbara.find_item(player, check.get_item_type(arguments, "item")) end
   if type(item) ~= "userdata" or not item.is_accessible or item.holder ~= player then
     nimbara.refuse("item= must name an item that you hold")
   end

@@ -22,6 +22,11 @@ function check.get_text(arguments, name, max_byte_count)
   return value
 end
 
+-- A player types an item's name as it is shown, such as "Gold bar" for the type gold_bar.
+function check.get_item_type(arguments, name)
+  return (check.get_text(arguments, name, 64):lower():gsub(" ", "_"))
+end
+
 -- The engine has already checked that the target is in reach.
 function check.require_target(player, target, type_name)
   if target == nil or target == player or target.type ~= type_name then
