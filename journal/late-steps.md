@@ -72,11 +72,22 @@ sessions for 150 ms. Their next frame has all tiers, because the omitted rounds 
 | Remedies 1 and 3 | 2, 3 | The same | The same | 0.639, 0.538 | |
 | All remedies | 2, 3 | The same | The same | 0.644, 0.687 | |
 
-So the required 0.999 held in one valid run, and **the goal of 0.9999 is missed**. The overloaded runs can't separate the remedies. They show that none helps a gateway that lacks CPU time.
+The overloaded runs can't separate the remedies. They show that none helps a gateway that lacks CPU time.
+
+On an idle machine with 32 EPYC vCPUs, 0.6.0's servers (76cd3810) alternated with ecad794e under the same bots, with seeds 9301 to 9303. The bots' lag p99 was 0.6 ms.
+
+| | Before | All remedies |
+|---|---|---|
+| Completeness | 0.9840, 0.9887, 0.9767 | **0.99962, 0.99938, 0.99985** |
+| Observer p99 over all samples, ms | 219, 165, 163 | 161, 168, 171 |
+| Servers' µs per player-second | 2,114, 2,150, 2,295 | 2,171, 2,148, 2,196 |
+| Plaza's downlink, kB/s | 39.1, 38.8, 39.1 | 41.4, 39.9, 40.8 |
+
+So the required 0.999 holds, for 4% more bytes, and **the goal of 0.9999 is missed**.
 
 ## What remains
 
-The report now counts misses by tier and cause. Of the valid run's 1,984, 1,871 involved two steps that were saved within half a slot, and 113 near steps were saved evenly.
+The report now counts misses by tier and cause. Of the first valid run's 1,984, 1,871 involved two steps that were saved within half a slot, and 113 near steps were saved evenly.
 They were not traced. These cases can still lose a step:
 
 - Successive stops of a node, the leader and a gateway add up to over 150 ms, after which the feed counts as lagging. The longest stall was 234 ms.
