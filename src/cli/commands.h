@@ -76,9 +76,7 @@ struct SimulateArguments {
   int notice_batch_count = 0;
 };
 
-// Returns the number of CPUs in this process's affinity mask.
-[[nodiscard]] std::size_t count_usable_cpus();
-// Returns half of those, from 1 to 8.
+// Returns half of net::count_usable_cpus, from 1 to 8.
 [[nodiscard]] std::size_t get_default_thread_count();
 
 struct GatewayArguments {
@@ -91,8 +89,7 @@ struct GatewayArguments {
   net::DownloadLimits download_limits;
   std::vector<std::string> page_gateway_addresses;
   std::string login_url;
-  std::size_t thread_count = std::min(count_usable_cpus(), max_gateway_thread_count);
-  std::size_t sessions_per_thread = GatewayOptions{}.sessions_per_thread;
+  std::size_t thread_count = 0;  // 0: one per usable CPU, of which a small load uses only some.
 };
 
 void run_log(const LogArguments& arguments);

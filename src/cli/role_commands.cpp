@@ -1,5 +1,4 @@
 #include <fmt/core.h>
-#include <sched.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -14,6 +13,7 @@
 #include "net/address.h"
 #include "net/event_loop.h"
 #include "net/token_secret_watcher.h"
+#include "net/usable_cpus.h"
 #include "operations/launcher/join_token.h"
 #include "operations/map/game_page.h"
 #include "protocol/codec/addresses.h"
@@ -27,8 +27,8 @@ namespace {
 constexpr Duration gateway_read_interval = 500us;
 constexpr std::size_t max_default_thread_count = 8;
 constexpr std::size_t max_sender_count = 2;
-// More writers would wait for the encoder (journal/frame-writers.md).
-constexpr std::size_t max_player_writer_count = 3;
+// Even a worker without clients wakes about 100 times per second.
+constexpr std::size_t max_default_worker_count = 16;
 
 JoinToken load_access(const LogAccess& access, Role role) {
   if (access.join_token.empty()) {
@@ -154,15 +154,8 @@ void run_simulate(const SimulateArguments& arguments) {
           .other_shards = access.other_shards});
 }
 
-std::size_t count_usable_cpus() {
-  cpu_set_t cpus;
-  // The call fails only if the machine has more CPUs than cpu_set_t holds.
-  if (::sched_getaffinity(0, sizeof cpus, &cpus) != 0) return CPU_SETSIZE;
-  return CPU_COUNT(&cpus);
-}
-
 std::size_t get_default_thread_count() {
-  return std::clamp<std::size_t>(count_usable_cpus() / 2, 1, max_default_thread_count);
+  return std::clamp<std::size_t>(net::count_usable_cpus() / 2, 1, max_default_thread_count);
 }
 
 void run_gateway(const GatewayArguments& arguments) {
@@ -190,11 +183,13 @@ void run_gateway(const GatewayArguments& arguments) {
   download_catalog->replace_files(DownloadCatalog::Group::game_page,
                                   make_game_page_files(page_options));
   net::DownloadServer download_server(download_catalog, arguments.download_limits);
-  const std::size_t writer_count = std::min(arguments.thread_count / 2, max_player_writer_count);
+  const bool has_thread_count = arguments.thread_count > 0;
+  const std::size_t worker_count =
+      has_thread_count ? arguments.thread_count
+                       : std::min(net::count_usable_cpus(), max_default_worker_count);
   run_process<Gateway>(
       Role::gateway, arguments.access, {},
-      {.handshake_thread_count = std::min(arguments.thread_count, get_default_thread_count()),
-       .player_writer_count = writer_count,
+      {.handshake_thread_count = std::min(worker_count, get_default_thread_count()),
        .player_read_interval = gateway_read_interval},
       {.credentials = credentials,
        .listen_address = net::format_address(address),
@@ -209,9 +204,9 @@ void run_gateway(const GatewayArguments& arguments) {
           .advertised_address = advertised_address,
           .name = net::is_wildcard(address) ? make_process_name() : net::format_address(address),
           .download_catalog = download_catalog,
-          .max_thread_count = arguments.thread_count,
-          .cpus_per_thread = 1 + writer_count,
-          .sessions_per_thread = arguments.sessions_per_thread,
+          .worker_count = worker_count,
+          .min_worker_connection_count =
+              has_thread_count ? 1 : GatewayOptions{}.min_worker_connection_count,
           .other_shards = other_shards,
           .get_token_secret = get_token_secret});
 }

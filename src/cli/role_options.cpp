@@ -98,10 +98,8 @@ void add_gateway_command(CLI::App& app) {
       ->type_name("https://HOST[/PATH]");
   add_tls_options(parser, arguments.certificate, arguments.allows_plaintext);
   add_access_options(parser, arguments.access);
-  add_number_option(parser, "--threads", arguments.thread_count, 1, max_gateway_thread_count,
-                    "The most threads that serve clients; they start as the load requires");
-  add_number_option(parser, "--sessions-per-thread", arguments.sessions_per_thread, 1, 1'000'000,
-                    "Above this mean, another thread starts at once");
+  add_number_option(parser, "--threads", arguments.thread_count, 0, max_gateway_worker_count,
+                    "The threads that share the clients; 0 is one per CPU, up to 16");
   add_number_option(parser, "--max-connections", limits.max_connection_count, 1, 1'000'000,
                     "Active, standby and unauthenticated together");
   add_number_option(parser, "--max-downloads", arguments.download_limits.max_download_count, 1,

@@ -16,7 +16,6 @@ namespace nimbara::net {
 class ConnectionRace;
 class DownloadServer;
 class HandshakePool;
-class PlayerWriterPool;
 class SenderPool;
 class SocketPoller;
 
@@ -37,7 +36,6 @@ struct ConnectionSetup {
   ConnectionObserver* observer = nullptr;
   Duration handshake_timeout{};
   std::size_t* open_connection_count = nullptr;  // The counter of the event loop.
-  PlayerWriterPool* player_writers = nullptr;    // Belongs to the event loop.
   DownloadServer* download_server = nullptr;
 };
 

@@ -62,7 +62,6 @@ class EventLoop::Implementation {
   void run_ready() {
     deliver_ready_events();
     poll_hosts();
-    state_.player_writers.finish_burst();
     state_.poller.schedule_read();
     state_.senders.measure_utilization();
   }

@@ -49,9 +49,6 @@ struct LoopOptions {
   double min_sender_utilization = 0.35;
   // These threads compute the TLS handshakes of player links. With 0, the loop's thread does.
   std::size_t handshake_thread_count = 0;
-  // These threads encrypt and send the rest of a poll's messages to players, after the first few.
-  // Each stage has as many of its own.
-  std::size_t player_writer_count = 0;
   // What dialled wss:// links offer, in OpenSSL's syntax. Empty: the system's configuration.
   std::string key_exchange_groups;
   // After the loop has read from player links, it leaves them unread for this long, or until the

@@ -8,7 +8,7 @@
 #include "core/limits.h"
 #include "core/thread_scratch.h"
 #include "net/connection.h"
-#include "net/player_writer_pool.h"
+#include "net/player_stream.h"
 #include "net/socket_poller.h"
 #include "net/tcp_info.h"
 #include "net/websocket_frames.h"
@@ -25,16 +25,14 @@ constexpr std::size_t max_byte_count_per_key = std::size_t{64} << 30U;
 // An accepted link between two loops.
 struct PlayerTransfer final : SocketTransfer {
   ~PlayerTransfer() override {
-    if (descriptor < 0) return;
-    stream->detach_socket();
-    ::close(descriptor);
+    if (descriptor >= 0) ::close(descriptor);
   }
   [[nodiscard]] std::shared_ptr<Connection> resume_connection(const ConnectionSetup& setup,
                                                               SenderPool& senders,
                                                               SocketPoller& poller) override;
 
   int descriptor = -1;
-  std::shared_ptr<PlayerStream> stream;
+  std::unique_ptr<PlayerStream> stream;
   std::optional<FrameDecoder> decoder;
   std::optional<std::string> ping_payload;
 };
@@ -47,7 +45,6 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
       : Connection(setup, player_limits),
         poller_(poller),
         handshakes_(handshakes),
-        writers_(*setup.player_writers),
         download_server_(setup.download_server),
         tls_context_(std::move(tls_context)) {}
 
@@ -55,7 +52,7 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
 
   void flush() override {
     if (ping_payload_ && !stream_->is_blocked()) enqueue_pong();
-    writers_.write_stream(stream_);
+    stream_->write_queue();
   }
 
   [[nodiscard]] std::size_t get_queued_byte_count() const override {
@@ -81,7 +78,7 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
   // The poller gets the socket only in the handler, so that no message precedes handle_established.
   // It then reports the socket if it is readable or writable.
   void finish_transfer(PlayerTransfer& transfer) {
-    stream_ = transfer.stream;
+    stream_ = std::move(transfer.stream);
     decoder_ = std::move(transfer.decoder);
     decoder_->set_handler(*this);
     ping_payload_ = std::move(transfer.ping_payload);
@@ -113,7 +110,7 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
                                   return fail(result.error, is_client && result.is_tls_error);
                                 if (result.download_request)
                                   return start_download(std::move(*result.download_request));
-                                stream_ = std::make_shared<PlayerStream>(std::move(tls_),
+                                stream_ = std::make_unique<PlayerStream>(std::move(tls_),
                                                                          socket_.native_handle());
                                 if (const ErrorCode error = transfer_socket())
                                   return fail(error.message());
@@ -210,12 +207,11 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
 
   SocketPoller& poller_;
   HandshakePool* handshakes_;
-  PlayerWriterPool& writers_;
   DownloadServer* download_server_;
   std::optional<HandshakePool::StepId> latest_step_id_;
   OpenSslPointer<SSL_CTX> tls_context_;
   std::unique_ptr<TlsSession> tls_;       // During the handshake of wss://.
-  std::shared_ptr<PlayerStream> stream_;  // After the handshake.
+  std::unique_ptr<PlayerStream> stream_;  // After the handshake.
   int descriptor_ = -1;                   // Owned by poller_.
   CloseStatus close_status_ = CloseStatus::normal;
   // Clients only. It is not cryptographic: masks protect proxies from scripts in browsers only.

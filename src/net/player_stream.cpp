@@ -13,34 +13,24 @@ void PlayerStream::prefetch_state() const {
 }
 
 std::string PlayerStream::decrypt(std::string_view records, boost::beast::flat_buffer& plaintext) {
-  const std::scoped_lock lock(mutex_);
   return tls_->decrypt(records, plaintext);
 }
 
 void PlayerStream::enqueue_frame(Frame frame) {
-  const std::scoped_lock lock(mutex_);
   payload_byte_count_ += frame.payload.size();
   frames_.push_back(std::move(frame));
 }
 
-void PlayerStream::enqueue_end() {
-  const std::scoped_lock lock(mutex_);
-  has_end_ = true;
-}
+void PlayerStream::enqueue_end() { has_end_ = true; }
 
 std::size_t PlayerStream::get_queued_byte_count() const {
-  const std::scoped_lock lock(mutex_);
   return payload_byte_count_ + output_.size() - written_byte_count_;
 }
 
-bool PlayerStream::is_blocked() const {
-  const std::scoped_lock lock(mutex_);
-  return !output_.empty();
-}
+bool PlayerStream::is_blocked() const { return !output_.empty(); }
 
 void PlayerStream::write_queue() {
   prefetch_state();
-  const std::scoped_lock lock(mutex_);
   if (descriptor_ < 0) return;
   const std::string_view bytes = take_wire_bytes();
   if (!output_.empty()) {
@@ -52,7 +42,6 @@ void PlayerStream::write_queue() {
 }
 
 bool PlayerStream::resume_write() {
-  const std::scoped_lock lock(mutex_);
   if (output_.empty()) return false;
   written_byte_count_ += write_socket(std::string_view(output_).substr(written_byte_count_));
   if (2 * written_byte_count_ >= output_.size()) {  // Keeps the copying linear.
@@ -63,10 +52,7 @@ bool PlayerStream::resume_write() {
   return true;
 }
 
-void PlayerStream::detach_socket() {
-  const std::scoped_lock lock(mutex_);
-  descriptor_ = -1;
-}
+void PlayerStream::detach_socket() { descriptor_ = -1; }
 
 std::string_view PlayerStream::take_wire_bytes() {
   auto& frames = get_thread_scratch<std::string, PlayerStream>();

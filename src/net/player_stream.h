@@ -3,17 +3,15 @@
 
 #include <boost/container/small_vector.hpp>
 #include <memory>
-#include <mutex>
 
 #include "net/tls_session.h"
 #include "net/websocket_frames.h"
 
 namespace nimbara::net {
 
-// Any thread may call write_queue; the other methods belong to the loop's thread.
 class PlayerStream {
  public:
-  // The arguments of encode_frame, whose copy is left to the thread that writes.
+  // The arguments of encode_frame.
   struct Frame {
     Opcode opcode{};
     std::optional<std::uint32_t> masking_key;
@@ -40,18 +38,17 @@ class PlayerStream {
   void write_queue();
   // Call it when the socket is writable. Returns whether a write was blocked.
   bool resume_write();
-  // Waits for a write in progress. Later writes do nothing.
+  // Later writes do nothing.
   void detach_socket();
 
  private:
-  // These three require mutex_. The result of the first is valid until its next call on the thread.
+  // The result is valid until its next call on the thread.
   [[nodiscard]] std::string_view take_wire_bytes();
   // Returns how many of `bytes` are sent or discarded.
   [[nodiscard]] std::size_t write_socket(std::string_view bytes) const;
   void shut_down_if_drained() const;
 
   const std::unique_ptr<TlsSession> tls_;
-  mutable std::mutex mutex_;  // Guards *tls_ and the following members.
   int descriptor_;
   bool has_end_ = false;
   boost::container::small_vector<Frame, 1> frames_;  // Enqueued since the latest write.

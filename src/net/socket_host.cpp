@@ -101,8 +101,7 @@ std::unique_ptr<Stage> SocketHost::start_stage(const std::string& name,
   HostOptions options = options_;
   options.listen_address.clear();
   const auto loop = std::make_shared<EventLoop>(
-      LoopOptions{.player_writer_count = loop_.player_writers.get_thread_count(),
-                  .player_read_interval = loop_.poller.get_batch_interval()});
+      LoopOptions{.player_read_interval = loop_.poller.get_batch_interval()});
   auto& host = static_cast<SocketHost&>(loop->add_host(std::move(options)));
   host.last_connection_id_ = allocate_connection_id_range();
   std::unique_ptr<Process> process = make_process(host);
@@ -135,12 +134,8 @@ std::unique_ptr<ConnectionTransfer> SocketHost::release_connection(ConnectionId 
 
 void SocketHost::adopt_connection(std::unique_ptr<ConnectionTransfer> transfer) {
   auto& socket = static_cast<SocketTransfer&>(*transfer);
-  const ConnectionSetup setup{loop_.context.get_executor(),
-                              socket.id,
-                              this,
-                              options_.handshake_timeout,
-                              &loop_.open_connection_count,
-                              &loop_.player_writers};
+  const ConnectionSetup setup{loop_.context.get_executor(), socket.id, this,
+                              options_.handshake_timeout, &loop_.open_connection_count};
   links_[socket.id] = {.connection = socket.resume_connection(setup, loop_.senders, loop_.poller),
                        .accept_token = socket.accept_token,
                        .is_player = socket.is_player};
@@ -198,7 +193,6 @@ std::shared_ptr<Connection> SocketHost::make_connection(ConnectionId id, const A
                               this,
                               options_.handshake_timeout,
                               &loop_.open_connection_count,
-                              &loop_.player_writers,
                               options_.download_server};
   if (!address.is_websocket) {
     if (!tls_context_) throw std::runtime_error("a peer link needs credentials");

@@ -15,7 +15,6 @@
 #include "net/host_channel.h"
 #include "net/listener.h"
 #include "net/openssl.h"
-#include "net/player_writer_pool.h"
 #include "net/sender_pool.h"
 #include "net/server_context.h"
 #include "net/socket_poller.h"
@@ -30,8 +29,7 @@ struct LoopState {
       : key_exchange_groups(options.key_exchange_groups),
         poller(context.get_executor(), options.player_read_interval),
         senders(options.sender_count, options.min_sender_utilization),
-        handshakes(context.get_executor(), options.handshake_thread_count),
-        player_writers(options.player_writer_count) {}
+        handshakes(context.get_executor(), options.handshake_thread_count) {}
 
   std::vector<SocketHost*> hosts_to_poll;
   // The contexts of dialled wss:// links, by HostOptions::gateway_authority_file.
@@ -45,7 +43,6 @@ struct LoopState {
   // After `context`, which their threads use.
   SenderPool senders;
   HandshakePool handshakes;
-  PlayerWriterPool player_writers;
 };
 
 class SocketHost final : public Host,

@@ -22,7 +22,7 @@ const getNodeCount = (shardCount) => Math.max(4, 2 * shardCount);
 async function configureProcesses(cluster, noticeBatchCount) {
   cluster.links = await addLinkProxies(cluster);
   for (const [name, commandLine] of cluster.commandLines) {
-    if (commandLine[0] === "gateway") commandLine.splice(commandLine.indexOf("--threads"), 2, "--threads", 4, "--sessions-per-thread", 5);
+    if (commandLine[0] === "gateway") commandLine.splice(commandLine.indexOf("--threads"), 2, "--threads", 4);
     if (commandLine[0] === "simulate") commandLine.push("--notice-batches", noticeBatchCount);
     if (commandLine[0] !== "log") continue;
     commandLine.push("--split-player-count", 8, "--merge-player-count", 4, "--checkpoint-interval", 2 ** 21);

@@ -16,7 +16,7 @@ export class Resident {
   async connect(cluster) {
     const { name, record, room, sockets } = this;
     const session = { player: name, cityIndex: record.cities.length - 1, room, frames: [], stalls: [], secrets: [], events: [], gapTimes: [],
-      violationReasons: [], threadMoveCount: 0 };
+      violationReasons: [] };
     record.sessions.push((this.session = session));
     let rawFrame; // The latest message, unless that is no frame or a fragment.
     class RecordingSocket extends WebSocket {
@@ -35,11 +35,8 @@ export class Resident {
     }
     const client = (this.client = cluster.startClient(name, { WebSocket: RecordingSocket }));
     let frame = { removedIds: [] };
-    let gateway;
-    client.on("connection", ({ type, address }) => {
-      if (type !== "switched") return;
-      frame.hasWelcome = true;
-      if (address === gateway) ++session.threadMoveCount;
+    client.on("connection", ({ type }) => {
+      if (type === "switched") frame.hasWelcome = true;
     });
     client.on("world", () => (frame.hasDefinition = true));
     client.on("remove", ({ id }) => frame.removedIds.push(String(id)));
@@ -48,12 +45,11 @@ export class Resident {
     client.on("eventGap", () => session.gapTimes.push(performance.now()));
     client.on("end", ({ reason, message }) => reason === "aborted" || (session.endReason = message));
     client.on("frame", (objects) => {
-      gateway = client.activeGateway;
       session.character = String(client.self.id);
       const states = objects.map(({ id, tick, x, y, z, links, fields, health, lastActionSequence }) =>
         ({ id: String(id), tick, x, y, z, links: links.map(String), revision: fields.revision, health, lastActionSequence }));
       const { instance, x, y, z } = client.location;
-      session.frames.push({ ...frame, time: performance.now(), gateway, tick: client.self.tick, instance, x, y, z, states,
+      session.frames.push({ ...frame, time: performance.now(), gateway: client.activeGateway, tick: client.self.tick, instance, x, y, z, states,
         slot: rawFrame && Number(rawFrame.slot), isNotice: rawFrame?.isNotice, isIncomplete: client.isViewIncomplete });
       frame = { removedIds: [] };
     });

@@ -27,7 +27,6 @@ export function summarizeRecord({ cities, faults, actions, sessions, visits, sub
     pageCount: actions.filter(({ detail }) => detail?.page).length,
     stateCount: sumSessions(({ frames }) => frames.reduce((sum, { states }) => sum + states.length, 0)),
     noticeCount: sumSessions(({ frames }) => frames.filter(({ isNotice }) => isNotice).length),
-    threadMoveCount: sumSessions(({ threadMoveCount }) => threadMoveCount),
     eventGapCount: sumSessions(({ gapTimes }) => gapTimes.length),
     maxWaitMs: Math.round(actions.reduce((max, { sendTime, resultTime }) => Math.max(max, resultTime - sendTime), 0)),
     visitCount: visits.length,

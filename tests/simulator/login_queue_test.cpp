@@ -28,7 +28,7 @@ TEST(LoginQueueTest, CapAndOrderHoldFor3000LoginsWhenTheLeaderAndAGatewayAreKill
   constexpr std::size_t slot_count = 1'000;
   constexpr std::size_t login_count = 3'000;
   constexpr std::size_t logout_group_size = 250;
-  UserCity city(1, {.limits = "max_player_count: 1000", .max_gateway_thread_count = 1});
+  UserCity city(1, {.limits = "max_player_count: 1000", .gateway_worker_count = 1});
   std::vector<UserClient*> clients;
   std::set<const UserClient*> preferred_clients;
   for (std::size_t index = 0; index < login_count; ++index) {

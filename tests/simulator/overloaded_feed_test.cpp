@@ -92,13 +92,13 @@ class OverloadedRun {
     leader->host->restart();
   }
 
-  // Three quarters of the players log out, and return under overload while a thread stops.
-  void run_thread_count_cycle() {
+  // Three quarters of the players log out, and return under overload.
+  void run_overload_with_logins() {
     city_.cluster.run_for(3s);
     const auto visitors = std::views::drop(city_.players, player_count / 4);
     for (const SimulatedCity::Player& player : visitors)
       player.host->post([&process = player.get_process()] { process.log_out(); });
-    city_.cluster.run_for(26s);  // run_overload starts 3 s later, and the reduction after 30 s.
+    city_.cluster.run_for(2s);
     for (const SimulatedCity::Player& player : visitors) {
       const Instant time = get_scheduler().get_time() + get_scheduler().draw_duration(5s, 11s);
       get_scheduler().schedule(time, [&player] {
@@ -194,12 +194,16 @@ class OverloadedRun {
     SimulatedHost& gateway = *draw_element(city_.gateways);
     SimulatedHost& client = *draw_element(city_.players).host;
     const SimulatedCity::Replica* leader = city_.find_leader(draw_element(city_.replicas).shard);
-    const std::size_t choice = draw_index(24);
-    if (choice < 3) {
+    const std::size_t choice = draw_index(25);
+    if (choice == 24) {
+      if (!std::ranges::all_of(city_.gateways, &SimulatedHost::is_running)) return;
+      gateway.kill();
+      schedule_undo([&gateway] { gateway.restart(); });
+    } else if (choice < 3) {
       gateway.pause();
       schedule_undo([&gateway] { gateway.resume(); });
     } else if (choice < 6) {
-      SimulatedHost& thread = gateway.get_stage(fmt::format("clients{}", 1 + draw_index(2)));
+      SimulatedHost& thread = gateway.get_stage(fmt::format("clients{}", draw_index(3)));
       thread.pause();
       schedule_undo([&thread] { thread.resume(); });
     } else if (choice < 9) {
@@ -281,7 +285,7 @@ TEST_P(OverloadedFeedTest, ViewsAndPrivateStatesAreOnlyLate) {
                        .gateway_count = 3,
                        .are_gateways_advertised = seed % 2 == 0,
                        .are_views_audited = true,
-                       .max_gateway_thread_count = 1 + seed % 3});
+                       .gateway_worker_count = 1 + seed % 3});
     const LogCapture log;
     run.run_overload();
     EXPECT_THAT(run.drain_and_check(), testing::IsEmpty()) << "seed " << seed;
@@ -302,7 +306,7 @@ TEST_P(OverloadedFeedTest, PrivateStatesConvergeAfterALeaderLossUnderOverload) {
                       {.node_count = GetParam() + 2,
                        .gateway_count = 3,
                        .are_views_audited = true,
-                       .max_gateway_thread_count = 1 + seed % 3});
+                       .gateway_worker_count = 1 + seed % 3});
     const LogCapture log;
     run.run_overload_with_leader_loss(seed);
     EXPECT_THAT(run.drain_and_check(), testing::IsEmpty()) << "seed " << seed;
@@ -310,32 +314,18 @@ TEST_P(OverloadedFeedTest, PrivateStatesConvergeAfterALeaderLossUnderOverload) {
   }
 }
 
-TEST_P(OverloadedFeedTest, ThreadCountChangesOnlyDelayViews) {
+TEST_P(OverloadedFeedTest, LoginsOnSixWorkersOnlyDelayViews) {
   const std::uint64_t first_seed = read_environment_number("NIMBARA_FIRST_SEED", 1);
   const std::uint64_t seed_count = read_environment_number("NIMBARA_OVERLOAD_SEED_COUNT", 1);
-  std::size_t change_count = 0;
-  std::size_t reduction_count = 0;
-  std::size_t switch_count = 0;
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     OverloadedRun run(seed, /*shard_count=*/GetParam(),
                       {.node_count = GetParam() + 2,
                        .gateway_count = 2 - seed % 2,
                        .are_views_audited = true,
-                       .max_gateway_thread_count = 6,
-                       .sessions_per_thread = 5});
-    const LogCapture log;
-    run.run_thread_count_cycle();
+                       .gateway_worker_count = 6});
+    run.run_overload_with_logins();
     EXPECT_THAT(run.drain_and_check(), testing::IsEmpty()) << "seed " << seed;
-    change_count += log.count_text("changing from");
-    for (int count = 1; count < 6; ++count)
-      reduction_count += log.count_text(fmt::format("from {} to {} threads", count + 1, count));
-    switch_count += run.get_switch_count();
   }
-  EXPECT_GE(change_count, 3 * seed_count);
-  EXPECT_GE(reduction_count, (seed_count + 1) / 2);
-  RecordProperty("change_count", change_count);
-  RecordProperty("reduction_count", reduction_count);
-  RecordProperty("switch_count", switch_count);
 }
 
 INSTANTIATE_TEST_SUITE_P(ShardCounts, OverloadedFeedTest, testing::Values(1, 4),

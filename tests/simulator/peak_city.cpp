@@ -33,8 +33,7 @@ PeakCity::PeakCity(const PeakOptions& options)
                    CityOptions{.node_count = options.node_count,
                                .gateway_count = options.gateway_count,
                                .are_gateways_advertised = options.are_gateways_advertised,
-                               .max_gateway_thread_count = options.thread_count,
-                               .sessions_per_thread = options.sessions_per_thread}),
+                               .gateway_worker_count = options.thread_count}),
       options_(options),
       pending_moves_(count_players(options)) {
   cluster.run_for(3s);
@@ -120,7 +119,8 @@ std::size_t PeakCity::count_sessions(const SimulatedHost& gateway) const {
 }
 
 std::vector<SimulatedHost*> PeakCity::list_threads(SimulatedHost& gateway) const {
-  std::vector<SimulatedHost*> threads{&gateway};
+  if (options_.thread_count == 1) return {&gateway};
+  std::vector<SimulatedHost*> threads;
   while (threads.size() < options_.thread_count)
     threads.push_back(&gateway.get_stage(fmt::format("clients{}", threads.size())));
   return threads;

@@ -59,14 +59,14 @@ TEST_F(PeakFailureTest, PausedHostOfTheLeaderAndThePlazasNodeAndGateway) {
   PeakCity::Report report = run_fault(6s, [&] {
     for (SimulatedHost* host : hosts) host->resume();
   });
-  EXPECT_EQ(report.switch_count - report.switch_counts["thread"], session_count);
+  EXPECT_EQ(report.switch_count, session_count);
 }
 
 TEST_F(PeakFailureTest, DestroyedGateway) {
   const std::size_t session_count = city_.count_sessions(get_plaza_gateway());
   get_plaza_gateway().cut_power();
   PeakCity::Report report = run_fault(6s);
-  EXPECT_EQ(report.switch_count - report.switch_counts["thread"], session_count);
+  EXPECT_EQ(report.switch_count, session_count);
 }
 
 TEST_F(PeakFailureTest, SlowMachineOfTheLeaderAndThePlazasNode) {

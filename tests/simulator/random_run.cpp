@@ -33,7 +33,7 @@ CityOptions draw_city_options(std::uint64_t seed) {
           .are_nodes_pinned = shard_count > 1 && random() % 3 == 0,
           .are_gateways_advertised = shard_count > 1 && random() % 3 != 0,
           .are_views_audited = true,
-          .max_gateway_thread_count = 1 + random() % 4,
+          .gateway_worker_count = 1 + random() % 4,
           .notice_batch_count = random() % 2 == 0 ? 48 : 0};
 }
 

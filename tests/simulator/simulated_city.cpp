@@ -51,8 +51,8 @@ SimulatedCity::SimulatedCity(std::uint64_t seed, const proto::CreateWorld& world
     gateway_addresses_.push_back("ws://" + address);
     gateways.push_back(&cluster.add_host(address, Role::gateway));
     GatewayOptions gateway_options{replica_addresses_.front(), token_secret};
-    gateway_options.max_thread_count = options.max_gateway_thread_count;
-    gateway_options.sessions_per_thread = options.sessions_per_thread;
+    gateway_options.worker_count = options.gateway_worker_count;
+    gateway_options.min_worker_connection_count = 1;
     if (options.are_gateways_advertised) gateway_options.advertised_address = "ws://" + address;
     gateways.back()->start([gateway_options](Environment& environment) {
       return std::make_unique<Gateway>(environment, gateway_options);

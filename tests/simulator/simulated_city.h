@@ -22,8 +22,7 @@ struct CityOptions {
   bool are_gateways_advertised = false;
   std::optional<std::uint32_t> max_session_id_count;  // As in SimulationNodeOptions.
   bool are_views_audited = false;  // Costs a scan of the shard's objects per entry.
-  std::size_t max_gateway_thread_count = 1;
-  std::size_t sessions_per_thread = 2;
+  std::size_t gateway_worker_count = 1;
   int notice_batch_count = 0;  // As in SimulationNodeOptions.
 };
 

@@ -69,7 +69,7 @@ UserCity::UserCity(std::uint64_t seed, const UserCityOptions& options)
                     {.node_count = options.shard_count + 1,
                      .gateway_count = 3,
                      .are_gateways_advertised = options.shard_count > 1,
-                     .max_gateway_thread_count = options.max_gateway_thread_count}) {}
+                     .gateway_worker_count = options.gateway_worker_count}) {}
 
 UserCity::~UserCity() {
   for (const UserClient& client : clients_) {

@@ -30,7 +30,7 @@ struct UserCityOptions {
   std::string limits;  // PlayerLimits in Protobuf text format.
   std::string script{};
   std::size_t shard_count = 1;
-  std::size_t max_gateway_thread_count = 2;
+  std::size_t gateway_worker_count = 2;
   bool is_allowlist_required = false;
 };
 

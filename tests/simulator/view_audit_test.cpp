@@ -74,7 +74,7 @@ TEST(SimulatedViewTest, WithoutAFaultOnlyLaterFramesAreIncompleteAndOnlyBriefly)
     const CrowdedWorld world(seed, shard_count);
     std::map<ObjectId, Instant> start_times;  // By character, while its view is incomplete.
     SimulatedCity city(seed, world.get_record(),
-                       {.node_count = shard_count + 1, .max_gateway_thread_count = 3});
+                       {.node_count = shard_count + 1, .gateway_worker_count = 3});
     const RandomWorkload workload(city, world);
     std::size_t first_frame_count = 0;
     for (const SimulatedCity::Player& player : city.players) {

@@ -1,2 +1,2 @@
-nimbara_add_library(gateway_balancing nimbara_core nimbara_gateway_upstream nimbara_objects
+nimbara_add_library(gateway_balancing nimbara_core nimbara_gateway_proxy nimbara_objects
   nimbara_protocol)

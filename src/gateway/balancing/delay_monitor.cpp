@@ -48,11 +48,11 @@ void DelayMonitor::ShardDelays::record_round_trip(Duration round_trip, Instant n
 Instant DelayMonitor::poll() {
   const Instant deadline = lateness_.poll();
   const Instant now = environment_.get_time();
-  for (const auto& [shard, feed] : links_.get_feeds()) {
-    const Instant time = feed.monitor.get_confirmed_time();
-    const auto [entry, is_new] = shards_.try_emplace(shard);
+  for (const FeedStatus& feed : links_.get_feeds()) {
+    const Instant time = feed.confirmed_time;
+    const auto [entry, is_new] = shards_.try_emplace(feed.shard);
     if (std::exchange(entry->second.confirmed_time, time) == time || is_new) continue;
-    entry->second.record_round_trip(now - time - lateness_.get_recent_work(), now);
+    entry->second.record_round_trip(feed.round_trip, now);
   }
   if (now - interval_start_time_ >= interval_duration) finish_interval(now);
   return deadline;
@@ -73,7 +73,7 @@ void DelayMonitor::record_client_sample(const std::string& account, const RoundT
 
 DelayRange DelayMonitor::get_delays(ShardId shard) const {
   DelayRange range = get_measured_delays(shard);
-  if (!has_spare_thread_ && interval_start_time_ < room_time_)
+  if (interval_start_time_ < room_time_)
     range.maximum = std::max(range.maximum, full_gateway_delay);
   return range;
 }
@@ -85,8 +85,8 @@ DelayRange DelayMonitor::get_measured_delays(ShardId shard) const {
 
 DelayRange DelayMonitor::get_lowest_delays() const {
   DelayRange delays{Duration::max()};
-  for (const auto& [shard, feed] : links_.get_feeds())
-    delays = std::ranges::min(delays, get_delays(shard), {}, &DelayRange::minimum);
+  for (const FeedStatus& feed : links_.get_feeds())
+    delays = std::ranges::min(delays, get_delays(feed.shard), {}, &DelayRange::minimum);
   return delays;
 }
 
@@ -124,7 +124,7 @@ void DelayMonitor::finish_interval(Instant now) {
     return now > entry.second.next_sample_time + account_quota_lifetime;
   });
   std::erase_if(shards_,
-                [&](const auto& entry) { return links_.find_feed(entry.first) == nullptr; });
+                [&](const auto& entry) { return !links_.get_feed(entry.first).is_linked; });
   is_slowed_by_load_ = now < saturation_end_time_;
   for (auto& [shard, delays] : shards_) {
     // Without a tail, the probes are answered more rarely than twice per second.
@@ -136,8 +136,8 @@ void DelayMonitor::finish_interval(Instant now) {
       delays.totals.push_back(delays.totals.back());
     while (delays.totals.size() > range_interval_count) delays.totals.pop_front();
     const auto [minimum, maximum] = std::ranges::minmax(delays.totals);
-    const bool is_minimum_known = delays.totals.size() == range_interval_count &&
-                                  !links_.find_feed(shard)->monitor.is_resuming(now);
+    const bool is_minimum_known =
+        delays.totals.size() == range_interval_count && !links_.get_feed(shard).is_resuming;
     delays.range = {is_minimum_known ? minimum : Duration{},
                     now < delays.stall_expiry_time ? std::max(maximum, delays.stall) : maximum};
     delays.range.maximum = std::max(delays.range.maximum, machine_delay + loss_delays.maximum);

@@ -10,7 +10,7 @@
 #include "core/lateness_monitor.h"
 #include "gateway/balancing/retransmission_monitor.h"
 #include "gateway/balancing/round_trip_meter.h"
-#include "gateway/upstream/shard_links.h"
+#include "gateway/proxy/link_proxy.h"
 #include "protocol/codec/move_limits.h"
 
 namespace nimbara::gateway {
@@ -28,22 +28,19 @@ struct DelayRange {
 // clients' links have in excess of their own minimum.
 class DelayMonitor {
  public:
-  DelayMonitor(Environment& environment, const ShardLinks& links)
+  DelayMonitor(Environment& environment, const LinkProxy& links)
       : environment_(environment),
         links_(links),
         lateness_(environment),
         retransmissions_(dynamic_cast<SegmentCounter*>(&environment)) {}
 
-  // Call it in each poll, after LogMonitor::check_probe. Returns its next deadline.
+  // Call it in each poll of a worker. Returns its next deadline.
   [[nodiscard]] Instant poll();
   // All connections of `account` together count as much as one.
   void record_client_sample(const std::string& account, const RoundTripSample& sample, Instant now);
   void record_active_connection(const std::string& account, ConnectionId connection, Instant now) {
     retransmissions_.offer_connection(account, connection, now);
   }
-
-  // A gateway that can start another thread has room for more clients at any load.
-  void set_spare_thread(bool has_spare_thread) { has_spare_thread_ = has_spare_thread; }
 
   // Without room, the maximum is what more clients would cause. It keeps away those of a gateway
   // that is only slightly slower, and is equal between two full gateways, which follow advice.
@@ -53,7 +50,6 @@ class DelayMonitor {
   [[nodiscard]] DelayRange get_lowest_delays() const;
   [[nodiscard]] Instant get_update_time() const { return interval_start_time_; }
   [[nodiscard]] Duration get_lateness() const { return lateness_.get_lateness(); }
-  [[nodiscard]] double get_cpu_share() const { return cpu_share_; }
   // Judges a few seconds, so the pings of standby connections suffice.
   [[nodiscard]] bool is_lossy() const;
   // Returns whether the thread uses nearly all of a CPU now.
@@ -90,7 +86,7 @@ class DelayMonitor {
   [[nodiscard]] Duration take_client_delay();
 
   Environment& environment_;
-  const ShardLinks& links_;
+  const LinkProxy& links_;
   LatenessMonitor lateness_;
   RetransmissionMonitor retransmissions_;
   std::map<ShardId, ShardDelays> shards_;
@@ -105,7 +101,6 @@ class DelayMonitor {
   Instant busy_end_time_;
   Instant saturation_end_time_;
   Instant room_time_;  // Until then, the thread has no CPU time for more clients.
-  bool has_spare_thread_ = false;
   bool is_slowed_by_load_ = false;
 };
 

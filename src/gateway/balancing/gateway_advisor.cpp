@@ -66,7 +66,11 @@ void GatewayAdvisor::install_directory(const std::string& bytes) {
 std::optional<proto::FromGateway::Advice> GatewayAdvisor::update_advice(const Object& character,
                                                                         AdviceState& state) const {
   if (directory_version_ == 0) return std::nullopt;
-  const Location location = choose_location(character, state.location);
+  // A failed gateway's client may arrive before the directory without that gateway.
+  const bool is_location_outdated = state.directory_version != directory_version_ &&
+                                    !state.addresses.empty() && state.addresses.front() != address_;
+  const Location location =
+      choose_location(character, is_location_outdated ? std::nullopt : state.location);
   if (state.location == location && state.directory_version == directory_version_)
     return std::nullopt;
   std::vector<std::string> addresses = rank_gateways(character.id, location);
@@ -89,7 +93,7 @@ Location GatewayAdvisor::choose_location(const Object& character,
                                             {hysteresis, hysteresis}}};
   const auto locate = [&](Vector3 offset) {
     const Vector3 position = character.pose.position + offset;
-    return Location{find_district(links_.get_layout(), position), get_area_tile(position)};
+    return Location{find_district(*layout_, position), get_area_tile(position)};
   };
   for (const Vector3 offset : offsets) {
     const Location location = locate(offset);
@@ -113,7 +117,7 @@ std::vector<std::string> GatewayAdvisor::rank_gateways(ObjectId character,
   // All gateways of an undivided city suit every character, so a redirect would only delay a login.
   // Its clients only learn of the others, for their standbys.
   const bool is_undivided =
-      !links_.has_districts() && areas.back().start == 0 && areas.front().start == 0;
+      layout_->districts_size() <= 1 && areas.back().start == 0 && areas.front().start == 0;
   if (is_undivided && areas.size() == 1 && areas.front().address == address_) return {};
   // The first area also has the keys below its start.
   const auto owner =

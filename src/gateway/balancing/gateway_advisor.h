@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "gateway/upstream/shard_links.h"
 #include "objects/object.h"
+#include "protocol/client.pb.h"
 #include "protocol/gateway_directory.pb.h"
 
 namespace nimbara::gateway {
@@ -29,15 +29,19 @@ struct AdviceState {
 class GatewayAdvisor {
  public:
   // With an empty `address` the gateway gets no directory, and gives no advice.
-  GatewayAdvisor(const ShardLinks& links, std::string address)
-      : links_(links), address_(std::move(address)) {}
+  explicit GatewayAdvisor(std::string address) : address_(std::move(address)) {}
+
+  // `layout` has the districts. Call it before update_advice.
+  void set_layout(std::shared_ptr<const proto::WorldDefinition> layout) {
+    layout_ = std::move(layout);
+  }
 
   // Adds what the latest directory assigns to this gateway.
   void write_assignment(proto::GatewayReport& report) const;
   // `bytes` is a serialized GatewayDirectory.
   void install_directory(const std::string& bytes);
   [[nodiscard]] std::uint64_t get_directory_version() const { return directory_version_; }
-  // Returns the latest entries and limits, as an argument for another thread's install_directory.
+  // Returns the latest entries and limits, as an argument for a worker's install_directory.
   [[nodiscard]] const std::string& get_directory() const { return directory_; }
   [[nodiscard]] const proto::MoveLimits& get_move_limits() const { return move_limits_; }
 
@@ -55,7 +59,7 @@ class GatewayAdvisor {
                                          std::optional<Location> current) const;
   [[nodiscard]] std::vector<std::string> rank_gateways(ObjectId character, Location location) const;
 
-  const ShardLinks& links_;
+  std::shared_ptr<const proto::WorldDefinition> layout_;
   std::string address_;
   std::string directory_;
   std::string entries_;  // directory_ without its limits.

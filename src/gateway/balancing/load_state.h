@@ -8,8 +8,8 @@
 namespace nimbara::gateway {
 
 struct LoadState {
-  LoadState(Environment& environment, const ShardLinks& links, std::string advertised_address)
-      : delays(environment, links), advisor(links, std::move(advertised_address)) {}
+  LoadState(Environment& environment, const LinkProxy& links, std::string advertised_address)
+      : delays(environment, links), advisor(std::move(advertised_address)) {}
 
   // Returns whether the client of `character` is told now that the gateway is slow. If load is the
   // cause, it tells a few at a time, since all of them would slow the next gateway as much.
@@ -20,7 +20,7 @@ struct LoadState {
   DelayMonitor delays;
   RecoveryTimer recovery;
   GatewayAdvisor advisor;
-  // Counts the sessions of all threads, with those that await their first frame.
+  // Counts the sessions of all workers, with those that await their first frame.
   std::uint32_t session_count = 0;
 };
 

@@ -7,8 +7,8 @@ namespace nimbara::gateway {
 namespace {
 
 // A login costs the leader about 100 us in all, so the windows of 12 gateways take 150 ms.
-constexpr RequestPolicy account_request_policy{
-    .credit_count = 128, .initial_timeout = 2s, .max_timeout = account_request_retention / 2};
+constexpr std::size_t gateway_credit_count = 128;
+constexpr std::size_t min_worker_credit_count = 16;
 // For an answer that leaves the requester waiting, such as a conflict with another session.
 constexpr Duration min_account_repeat_delay = 100ms;
 constexpr Duration max_account_repeat_delay = replacement_lifetime / 3;
@@ -22,8 +22,14 @@ proto::ToReplica make_account_message(std::uint64_t requester, proto::AccountReq
 
 }  // namespace
 
-AccountRequestSender::AccountRequestSender(Environment& environment, ShardLinks& links)
-    : links_(links), tracker_(account_request_policy, environment.draw_random_number()) {}
+AccountRequestSender::AccountRequestSender(Environment& environment, LinkProxy& links,
+                                           std::size_t worker_count)
+    : links_(links),
+      tracker_(
+          {.credit_count = std::max(gateway_credit_count / worker_count, min_worker_credit_count),
+           .initial_timeout = 2s,
+           .max_timeout = account_request_retention / 2},
+          environment.draw_random_number()) {}
 
 void AccountRequestSender::put_request(std::uint64_t requester, proto::AccountRequest request,
                                        Instant expiry_time, Instant now) {
@@ -45,8 +51,7 @@ void AccountRequestSender::remove_request(std::uint64_t requester) {
 void AccountRequestSender::send_cancellation(std::uint64_t requester,
                                              proto::AccountRequest cancellation) {
   remove_request(requester);
-  links_.open_feed(directory_shard)
-      .link.send(make_account_message(requester, std::move(cancellation)));
+  links_.send_request(directory_shard, make_account_message(requester, std::move(cancellation)));
 }
 
 bool AccountRequestSender::handle_reply(const proto::AccountReply& reply, Instant now) {
@@ -75,7 +80,7 @@ void AccountRequestSender::send_due_requests(Instant now) {
     for (const auto& due : tracker_.take_due_requests(now)) {
       const Request& request = requests_.at(due.key);
       if (now <= request.expiry_time) {
-        links_.open_feed(directory_shard).link.send(request.message);
+        links_.send_request(directory_shard, request.message);
       } else {
         remove_request(due.key);
       }

@@ -5,14 +5,15 @@
 #include <map>
 
 #include "core/request_tracker.h"
-#include "gateway/upstream/shard_links.h"
+#include "gateway/proxy/link_proxy.h"
 
 namespace nimbara::gateway {
 
 // A requester is identified by AccountRequest.request, and has one request at a time.
 class AccountRequestSender {
  public:
-  AccountRequestSender(Environment& environment, ShardLinks& links);
+  // The gateway's `worker_count` workers share its credits.
+  AccountRequestSender(Environment& environment, LinkProxy& links, std::size_t worker_count);
 
   // Call it periodically while the requester needs an answer. It sends nothing while the same
   // request is pending, and repeats an answered one with a backoff. After `expiry_time` the client
@@ -37,7 +38,7 @@ class AccountRequestSender {
     Instant repeat_time = Instant::min();  // Applies once it is answered.
   };
 
-  ShardLinks& links_;
+  LinkProxy& links_;
   RequestTracker<std::uint64_t> tracker_;
   std::map<std::uint64_t, Request> requests_;  // Those of tracker_, and the answered ones.
 };

@@ -16,12 +16,12 @@ CharacterLookup::CharacterLookup(FeedState& feeds, const FeedPositions& position
     : feeds_(feeds),
       positions_(positions),
       minimum_tick_(Tick{activation.character_tick()}),
-      topic_(feeds.world.get_mirror()) {
+      topic_(feeds.world.get_topics()) {
   if (activation.has_shard()) likely_shard_ = ShardId{activation.shard()};
 }
 
 ShardId CharacterLookup::get_shard() const {
-  return id_ == ObjectId{} ? directory_shard : feeds_.world.get_mirror().get_holder_shard(id_);
+  return id_ == ObjectId{} ? directory_shard : feeds_.world.get_topics().get_holder_shard(id_);
 }
 
 const Object* CharacterLookup::find_character() const {
@@ -50,30 +50,28 @@ void CharacterLookup::check_mirror(const std::string& account) {
 }
 
 bool CharacterLookup::detect_record_loss(std::uint64_t action_sequence, Instant now) {
-  const ShardFeed* feed =
-      is_mirror_behind(action_sequence) ? feeds_.links.find_feed(get_shard()) : nullptr;
-  if (feed == nullptr || feed->monitor.is_stalled() || !topic_.is_ready()) {
+  const FeedStatus& feed = feeds_.links.get_feed(get_shard());
+  if (!is_mirror_behind(action_sequence) || feed.is_stalled || !topic_.is_ready()) {
     lag_start_time_ = Instant::max();
     return false;
   }
   lag_start_time_ = std::min(lag_start_time_, now);
-  return feed->monitor.get_confirmed_time() >= lag_start_time_ + record_loss_timeout;
+  return feed.confirmed_time >= lag_start_time_ + record_loss_timeout;
 }
 
 bool CharacterLookup::is_mirror_behind(std::uint64_t action_sequence) const {
   if (id_ == ObjectId{}) return false;
-  const ObjectStore& store = feeds_.world.get_store();
+  const ObjectTable& store = feeds_.world.get_store();
   const Object* character = store.find(id_);
   // Between two shards, a character is absent or has no source.
   if (character == nullptr) {
     return !feeds_.links.has_districts() ||
-           feeds_.world.get_mirror().get_locator().is_nonexistent(id_);
+           std::ranges::binary_search(feeds_.world.get_version().nonexistent_ids, id_);
   }
   const bool is_behind =
       is_mirrored_ ? character->data->input().last_action_sequence() < action_sequence
                    : character->tick < minimum_tick_ || !positions_.is_reached(get_shard());
-  return is_behind && feeds_.world.get_mirror().get_merged_store().get_source(
-                          store.get_index(*character)) == get_shard();
+  return is_behind && feeds_.world.get_source(*character) == get_shard();
 }
 
 }  // namespace nimbara::gateway

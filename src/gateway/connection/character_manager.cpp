@@ -64,13 +64,13 @@ void CharacterManager::advance_request(Instant now) {
 
 // A character that the row lacks decides for itself.
 std::vector<CharacterManager::Character> CharacterManager::read_characters() const {
-  const MirroredWorld& world = context_.feeds.world;
+  const WorldProxy& world = context_.feeds.world;
   std::vector<Character> characters;
   for (std::uint32_t number = 0; const ObjectId id : ids_) {
     const proto::UserRow::Character* listed = find_row_character(row_, id);
     number = listed != nullptr ? listed->number() : number + 1;
     const Object* object = world.get_store().find(id);
-    if (object != nullptr && (!world.get_mirror().is_topic_ready({.holder = id}) ||
+    if (object != nullptr && (!world.get_topics().is_topic_ready({.holder = id}) ||
                               !world.has_controller_sections(*object))) {
       object = nullptr;
     }
@@ -84,7 +84,7 @@ std::vector<CharacterManager::Character> CharacterManager::read_characters() con
 }
 
 void CharacterManager::await_updates(std::span<Character> characters, Instant now) {
-  const MirroredWorld& world = context_.feeds.world;
+  const WorldProxy& world = context_.feeds.world;
   for (Character& character : characters) {
     if (character.object == nullptr || !game::is_logged_out(*character.object) ||
         game::get_controller_state(*character.object->data).user().refreshed_type_revision() >=
@@ -93,15 +93,14 @@ void CharacterManager::await_updates(std::span<Character> characters, Instant no
       continue;
     }
     character.object = nullptr;
-    refreshes_.add_request(character.id, world.get_mirror().get_holder_shard(character.id));
+    refreshes_.add_request(character.id, world.get_topics().get_holder_shard(character.id));
   }
   for (const auto& due : refreshes_.take_due_requests(now)) {
     if (std::ranges::count(characters, due.key, &Character::id) == 0) {
       refreshes_.remove_request(due.key);
       continue;
     }
-    ShardFeed& feed = context_.feeds.links.open_feed(due.destination);
-    proto::Input& input = *feed.input_message.mutable_inputs()->add_inputs();
+    proto::Input& input = *context_.feeds.links.get_inputs(due.destination).add_inputs();
     input.set_character(to_number(due.key));
     input.mutable_refresh();
   }

@@ -53,7 +53,7 @@ class CharacterManager {
   proto::UserRow row_;
   std::uint64_t known_index_ = 0;
   std::optional<Instant> read_deadline_;  // Absent until shard 0 has answered.
-  TopicSet topics_{context_.feeds.world.get_mirror()};
+  TopicSet topics_{context_.feeds.world.get_topics()};
   // The timeouts leave time for a repetition between a failover and read_deadline_.
   RequestTracker<ObjectId> refreshes_{{.initial_timeout = 250ms, .max_timeout = 1s},
                                       context_.environment.draw_random_number()};

@@ -2,32 +2,18 @@
 
 namespace nimbara::gateway {
 
-bool FeedState::apply_update(ShardFeed& feed, const proto::FeedUpdate& update, Instant now) {
-  if (!world.apply_update(feed, update)) return false;
-  events.apply_update(feed.shard, update, now, feed.monitor.get_confirmed_time());
-  scheduler.record_update(feed.shard, update, now);
-  notices.record_update(update);
-  return true;
-}
-
 void FeedState::send_trail_requests(Instant now) {
   for (const TrailStore::OutgoingRequest& request : trails.take_due_requests(now)) {
-    if (links.has_shard(request.shard)) links.open_feed(request.shard).link.send(request.message);
+    if (links.has_shard(request.shard)) links.send_request(request.shard, request.message);
   }
 }
 
-void FeedState::check_probes(Instant now) {
-  for (auto& [shard, feed] : links.get_feeds()) {
-    feed.monitor.check_probe(now);
-    if (feed.monitor.is_stalled()) scheduler.set_lagging(shard, false);
-  }
-}
-
-void FeedState::check_links(Instant now) {
-  for (const ShardId shard : links.check_links(now)) {
-    world.get_mirror().drop_shard(shard);
-    scheduler.remove_shard(shard);
-  }
+void FeedState::flush_messages() {
+  UpstreamBatch batch;
+  world.get_topics().take_changes(batch);
+  const bool is_urgent = links.take_messages(batch) || !batch.added_topics.empty();
+  if (is_urgent || !batch.shards.empty() || !batch.removed_topics.empty())
+    send_batch(std::move(batch), is_urgent);
 }
 
 }  // namespace nimbara::gateway

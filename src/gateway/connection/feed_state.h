@@ -1,33 +1,30 @@
-// The links to the shards, and everything that their feeds have reported.
+// What a worker has of the links to the shards, and of everything that their feeds have reported.
 #pragma once
 
 #include "gateway/mirror/event_store.h"
-#include "gateway/mirror/mirrored_world.h"
 #include "gateway/mirror/trail_store.h"
-#include "gateway/upstream/shard_links.h"
-#include "gateway/view/notice_queue.h"
-#include "gateway/view/round_scheduler.h"
+#include "gateway/proxy/world_proxy.h"
+#include "gateway/view/round_progress.h"
 
 namespace nimbara::gateway {
 
 struct FeedState {
-  FeedState(Environment& environment, const std::vector<std::string>& replica_addresses)
-      : links(environment, replica_addresses), world(links) {}
+  // `send_batch` gets a batch for the main thread, and whether that must handle it at once.
+  using BatchSender = std::function<void(UpstreamBatch, bool is_urgent)>;
 
-  // Returns whether the mirror has accepted `update`.
-  [[nodiscard]] bool apply_update(ShardFeed& feed, const proto::FeedUpdate& update, Instant now);
+  FeedState(Environment& environment, std::size_t worker_index, BatchSender sender)
+      : links(environment), world(links), trails(worker_index), send_batch(std::move(sender)) {}
+
   void send_trail_requests(Instant now);
-  // Call it in each poll.
-  void check_probes(Instant now);
-  // Redials silent leaders, and drops idle links together with their state.
-  void check_links(Instant now);
+  // Passes the changes of topics, the requests and the inputs to the main thread.
+  void flush_messages();
 
-  ShardLinks links;
-  MirroredWorld world;
+  LinkProxy links;
+  WorldProxy world;
   EventStore events;
   TrailStore trails;
-  RoundScheduler scheduler;
-  NoticeQueue notices;
+  RoundProgress progress;
+  BatchSender send_batch;
 };
 
 }  // namespace nimbara::gateway

@@ -11,7 +11,7 @@ constexpr Duration member_transit_timeout = 1s;
 constexpr Duration divided_group_timeout = 300ms;
 // The service must be able to act while its target's shard is down.
 constexpr Duration spectated_target_timeout = 3s;
-// A login waits while its thread has this many unanswered cells. That bounds the snapshots which
+// A login waits while the gateway has this many unanswered cells. That bounds the snapshots which
 // the leader encodes ahead of any gateway's next update; see journal/mass-login.md.
 constexpr std::size_t max_unanswered_cell_count = 64;
 
@@ -32,17 +32,16 @@ FramePublisher::FramePublisher(GatewayContext& context, PlayerChannel& channel,
       lookup_(lookup),
       positions_(positions),
       can_spectate_(can_spectate),
-      subscription_(context.feeds.world.get_mirror(), context.feeds.links,
-                    context.definition.get_policy(), context.options.limits.max_topic_count),
+      subscription_(context.feeds.world, context.definition.get_policy(),
+                    context.options.limits.max_topic_count),
       view_(context.feeds.world, context.definition.get_policy(), positions),
       private_view_(context.feeds.world),
       spectator_(context.feeds.world) {}
 
 bool FramePublisher::must_defer_subscription() const {
   if (has_subscribed() || is_resumed_) return false;
-  const ShardFeed* feed = context_.feeds.links.find_feed(lookup_.get_shard());
-  return feed != nullptr &&
-         feed->subscription.count_unanswered_cells() >= max_unanswered_cell_count;
+  return context_.feeds.world.get_topics().count_unanswered_cells(lookup_.get_shard()) >=
+         max_unanswered_cell_count;
 }
 
 void FramePublisher::follow_character(const Object& character) {
@@ -56,7 +55,7 @@ void FramePublisher::follow_character(const Object& character) {
   const GroupTable::GroupNumber number =
       groups.find_group_number(context_.feeds.world.get_store().get_index(viewpoint));
   subscription_.follow_character(
-      viewpoint, context_.feeds.world.get_mirror().get_holder_shard(viewpoint.id),
+      viewpoint, context_.feeds.world.get_topics().get_holder_shard(viewpoint.id),
       number == GroupTable::no_group ? std::span<const ObjectId>() : groups.get_group(number).ids);
   if (subscription_.is_refused()) {
     channel_.close_connection(CloseMessage::REASON_UNAVAILABLE,
@@ -77,12 +76,12 @@ bool FramePublisher::can_start_view(Instant now) {
     if (now < target_deadline_) return false;
     events_.get_delivery().report_gap();
   }
-  return is_view_complete(now);
+  return is_view_complete();
 }
 
-bool FramePublisher::is_view_complete(Instant now) {
+bool FramePublisher::is_view_complete() {
   return subscription_.is_ready() && !positions_.has_lost_position(subscription_.get_shards()) &&
-         positions_.can_start_view(subscription_.get_shards(), now);
+         positions_.can_start_view(subscription_.get_shards());
 }
 
 void FramePublisher::set_welcome(const proto::SessionProof& proof,
@@ -171,20 +170,19 @@ void FramePublisher::prepare_round(const Object* character) {
 bool FramePublisher::must_await_cells() {
   const ShardId shard = lookup_.get_shard();
   return std::ranges::count(subscription_.list_awaited_shards(viewpoint_->pose), shard) > 0 &&
-         viewpoint_ == round_character_ &&
-         context_.feeds.links.find_feed(shard)->monitor.is_only_receiving();
+         viewpoint_ == round_character_ && context_.feeds.links.get_feed(shard).is_only_receiving;
 }
 
 void FramePublisher::publish_round(const std::optional<Round>& round, FrameScratch& scratch,
                                    Instant now) {
   events_.get_delivery().start_round(now, context_.definition.get_policy().slot_duration);
   if (round_character_ == nullptr) return;
-  const std::uint64_t gap_count = context_.feeds.scheduler.get_gap_count();
+  const std::uint64_t gap_count = context_.feeds.progress.gap_count;
   if (std::exchange(feed_gap_count_, gap_count) != gap_count && is_established_)
     postponed_slot_count_ += context_.definition.get_policy().discovery_period;
   if (!is_established_) {
     // Since the join, the character may have teleported, and a stalled feed may have resumed.
-    if (!can_send_welcome(*round_character_) || !is_view_complete(now)) return;
+    if (!can_send_welcome(*round_character_) || !is_view_complete()) return;
     group_deadline_ = std::min(group_deadline_, now + divided_group_timeout);
     if (now < group_deadline_ && view_.has_withheld_group(scratch.workspace, *viewpoint_)) return;
     is_established_ = true;
@@ -257,7 +255,7 @@ void FramePublisher::send_frame(FramePlan plan, const Object& character, FrameSc
   plan.may_lack_objects = are_entries_overdue() || spectator_.is_awaiting_target() ||
                           !subscription_.list_awaited_shards(viewpoint_->pose).empty() ||
                           positions_.is_any_feed_behind(subscription_.get_shards(), now);
-  if (plan.has_near_set) sent_step_count_ = context_.feeds.scheduler.get_step_count();
+  if (plan.has_near_set) sent_step_count_ = context_.feeds.progress.step_count;
   view_.write_frame(scratch.workspace, plan, character, *viewpoint_, frame);
   if (plan.is_first_frame && !is_resumed_ && !context_.feeds.world.has_private_state(character))
     private_view_.write_lent_character(character, frame);
@@ -267,7 +265,7 @@ void FramePublisher::send_frame(FramePlan plan, const Object& character, FrameSc
     private_view_.write_inspection(character, context_.feeds.links, plan.is_throttled, frame);
   events_.write_events(character, *viewpoint_, spectator_.is_target_offline(), frame);
   const ShardId shard = lookup_.get_shard();
-  const std::uint32_t rate = context_.feeds.scheduler.get_clock_rate_permille(
+  const std::uint32_t rate = context_.feeds.progress.get_clock_rate_permille(
       shard, character.pose.position, context_.feeds.world.get_last_partition(character));
   if (sent_clock_rate_permille_ == rate && is_sent_view_incomplete_ == frame.is_view_incomplete() &&
       !has_content(frame) && !events_.get_delivery().are_positions_due(now)) {
@@ -279,9 +277,9 @@ void FramePublisher::send_frame(FramePlan plan, const Object& character, FrameSc
   positions_.write_positions(subscription_.get_shards(), frame);
   frame.set_is_notice(plan.is_notice);
   frame.set_shard(to_number(shard));
-  frame.set_slot(to_number(context_.feeds.scheduler.get_slot()));
+  frame.set_slot(to_number(context_.feeds.progress.slot));
   frame.set_clock_rate_permille(rate);
-  frame.set_log_silence_ms(context_.feeds.links.find_feed(shard)->monitor.get_silence_ms());
+  frame.set_log_silence_ms(context_.feeds.links.get_feed(shard).silence_ms);
   write_delays(context_.load.delays.get_delays(shard), channel_.get_min_round_trip(), frame);
   frame.set_is_slow(context_.load.is_departure_advised(shard, character.id));
   frame.set_session_count(context_.load.session_count);

@@ -14,7 +14,7 @@ namespace nimbara::gateway {
 
 // The memory that the frames of a round use in turn.
 struct FrameScratch {
-  explicit FrameScratch(MirroredWorld& world) : workspace(world) {}
+  explicit FrameScratch(WorldProxy& world) : workspace(world) {}
 
   ViewWorkspace workspace;
   proto::FromGateway message;
@@ -37,7 +37,7 @@ class FramePublisher {
   }
   void report_event_gap() { events_.get_delivery().report_gap(); }
   // Returns whether the mirror has enough of `character` for a login or a resumption.
-  [[nodiscard]] bool is_view_complete(Instant now);
+  [[nodiscard]] bool is_view_complete();
   [[nodiscard]] bool can_send_welcome(const Object& character) const;
   void allow_incomplete_inventory() { allows_incomplete_inventory_ = true; }
   void accept_partial_world_fields() { accepts_partial_world_fields_ = true; }
@@ -88,8 +88,8 @@ class FramePublisher {
   const Object* viewpoint_ = nullptr;  // Likewise: the character, or the one that it spectates.
   std::uint64_t view_phase_ = 0;       // Sessions of equal phase get outer tiers in the same slots.
   std::uint64_t postponed_slot_count_ = 0;  // Since the latest planned tile updates.
-  std::uint64_t feed_gap_count_ = 0;        // RoundScheduler::get_gap_count at the latest round.
-  std::uint64_t sent_step_count_ = 0;  // RoundScheduler::get_step_count at the latest near set.
+  std::uint64_t feed_gap_count_ = 0;        // RoundProgress::gap_count at the latest round.
+  std::uint64_t sent_step_count_ = 0;       // RoundProgress::step_count at the latest near set.
   // The slot of the latest early round that has served the session.
   Slot early_slot_{};
   std::uint64_t sent_world_field_change_count_ = 0;

@@ -1,4 +1,4 @@
-// The state that the connections of one gateway thread share.
+// The state that the connections of one worker share.
 #pragma once
 
 #include <utility>
@@ -10,45 +10,35 @@
 #include "gateway/connection/feed_state.h"
 #include "gateway/connection/gateway_options.h"
 #include "gateway/connection/installed_definition.h"
-#include "gateway/connection/level_mirror.h"
 #include "gateway/connection/pending_logouts.h"
 
 namespace nimbara::gateway {
 
 class Redundancy;
 
-// The limits that hold for a whole gateway. It is the only mutable state that its threads share.
+// The limits that hold for a whole gateway. Its workers share them.
 struct SharedLimits {
-  // Includes the connections that are between two threads.
-  [[nodiscard]] std::size_t count_connections() const { return connection_token.use_count() - 1; }
-
   ActionQuotaTable action_quotas;
   AccountConnections account_connections;  // Not redundant ones.
-  // Each connection holds a copy.
-  const std::shared_ptr<const void> connection_token = std::make_shared<char>();
 };
 
 struct GatewayContext {
-  GatewayContext(Environment& thread_environment, GatewayOptions gateway_options,
-                 SharedLimits& limits, std::size_t index)
-      : environment(thread_environment),
+  GatewayContext(Environment& worker_environment, GatewayOptions gateway_options,
+                 SharedLimits& limits, std::size_t index, FeedState::BatchSender send_batch)
+      : environment(worker_environment),
         options(std::move(gateway_options)),
         shared_limits(limits),
-        thread_index(index) {}
+        worker_index(index),
+        feeds(environment, index, std::move(send_batch)) {}
 
   Environment& environment;
   GatewayOptions options;  // Only token_secret changes.
   SharedLimits& shared_limits;
-  const std::size_t thread_index;  // The main thread has 0.
-  FeedState feeds{environment, options.replica_addresses};
+  const std::size_t worker_index;
+  FeedState feeds;
   InstalledDefinition definition;
   LoadState load{environment, feeds.links, options.advertised_address};
-  // Null on the further threads, which share the main thread's levels.
-  std::unique_ptr<LevelMirror> levels =
-      thread_index > 0 ? nullptr
-                       : std::make_unique<LevelMirror>(environment, feeds.links, definition,
-                                                       *options.download_catalog);
-  AccountRequestSender accounts{environment, feeds.links};
+  AccountRequestSender accounts{environment, feeds.links, options.worker_count};
   PendingLogouts logouts{environment, feeds.links, feeds.world, accounts};
   HashMap<std::uint64_t, Redundancy*> redundancy_offers;  // By key.
 };

@@ -11,7 +11,7 @@
 
 namespace nimbara {
 
-inline constexpr std::size_t max_gateway_thread_count = 256;
+inline constexpr std::size_t max_gateway_worker_count = 256;
 
 struct GatewayLimits {
   std::size_t max_connection_count = 10'000;  // Active, standby and unauthenticated together.
@@ -39,12 +39,12 @@ struct GatewayOptions {
   std::string name = "gateway";  // In reports of slow machines, without an advertised_address.
   // The gateway keeps it up to date for a net::DownloadServer.
   std::shared_ptr<DownloadCatalog> download_catalog = std::make_shared<DownloadCatalog>();
-  // Threads that serve clients, the main one included. Above 1, the Environment is a StageHost.
-  std::size_t max_thread_count = 1;
-  // The CPUs that one of those threads occupies during a round, with the writers of its frames.
-  std::size_t cpus_per_thread = 1;
-  // Above this mean, another thread starts. It limits the duration of a round.
-  std::size_t sessions_per_thread = 1'100;
+  // The workers that serve clients. A single one shares the main thread, and otherwise the
+  // Environment is a StageHost.
+  std::size_t worker_count = 1;
+  // Each worker repeats some work in every round, so one more gets connections only above this
+  // mean.
+  std::size_t min_worker_connection_count = 64;
   // The replicas of further shards, for a start while the first one has no leader.
   std::vector<std::vector<std::string>> other_shards;
   // If present, returns the secret that replaces token_secret. Any thread calls it, and must not

@@ -15,8 +15,7 @@ InputForwarder::InputForwarder(GatewayContext& context, const PlayerChannel& cha
       requests_(input_request_policy, context.environment.get_time().time_since_epoch().count()) {}
 
 InputWriter InputForwarder::make_input_writer(std::uint64_t login_epoch) {
-  return {*context_.feeds.links.get_feeds().at(lookup_.get_shard()).input_message.mutable_inputs(),
-          lookup_.get_id(), login_epoch};
+  return {context_.feeds.links.get_inputs(lookup_.get_shard()), lookup_.get_id(), login_epoch};
 }
 
 void InputForwarder::forward_inputs(const Object& character, std::uint64_t login_epoch,
@@ -34,8 +33,7 @@ void InputForwarder::forward_inputs(const Object& character, std::uint64_t login
   queue_.forward_inputs(character, now, writer);
   resend_check_time_ = now + timing.resend_check_interval;
   // The excuse at the start of an interruption arrives together with the moves that it delays.
-  const bool is_interrupted =
-      context_.feeds.links.get_feeds().at(lookup_.get_shard()).monitor.is_interrupted();
+  const bool is_interrupted = context_.feeds.links.get_feed(lookup_.get_shard()).is_interrupted;
   if (std::exchange(is_feed_interrupted_, is_interrupted) != is_interrupted) mark_resumed();
   if (std::exchange(is_resumed_, false)) excuse_end_time_ = now + max_report_delay;
   // Only a pose report can be a violation.

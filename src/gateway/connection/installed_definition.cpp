@@ -16,21 +16,21 @@ bool InstalledDefinition::install_definition(const proto::WorldDefinition& full_
   message_ = std::move(message);
   world_fields_.install_definition(message_);
   is_allowlist_required_ = gateway::is_allowlist_required(message_);
-  terrain_ = game::Terrain(message_, levels_.geometries);
+  terrain_ = game::Terrain(message_, levels_->geometries);
   policy_ = ViewPolicy(message_);
   policy_.definition_version = ++change_count_;
   return true;
 }
 
-void InstalledDefinition::set_levels(GatewayLevels levels) {
+void InstalledDefinition::set_levels(std::shared_ptr<const GatewayLevels> levels) {
   levels_ = std::move(levels);
-  terrain_.set_levels(levels_.geometries);
+  terrain_.set_levels(levels_->geometries);
 }
 
 const game::Terrain* InstalledDefinition::find_terrain(InstanceId instance) const {
   const proto::Level* level = game::find_level_definition(message_, instance);
-  const auto loaded = levels_.model_hashes.find(instance);
-  const bool is_current = loaded == levels_.model_hashes.end()
+  const auto loaded = levels_->model_hashes.find(instance);
+  const bool is_current = loaded == levels_->model_hashes.end()
                               ? level == nullptr
                               : level != nullptr && level->model().hash() == loaded->second;
   return is_current ? &terrain_ : nullptr;

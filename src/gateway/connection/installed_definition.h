@@ -17,8 +17,9 @@ class InstalledDefinition {
  public:
   // Returns whether the clients' part of `full_definition` differs from the installed one.
   [[nodiscard]] bool install_definition(const proto::WorldDefinition& full_definition);
-  void set_levels(GatewayLevels levels);
-  [[nodiscard]] const GatewayLevels& get_levels() const { return levels_; }
+  void set_levels(std::shared_ptr<const GatewayLevels> levels);
+  // Each set_levels changes the pointer.
+  [[nodiscard]] const std::shared_ptr<const GatewayLevels>& get_levels() const { return levels_; }
   // Returns null until the loaded level of `instance` is the one of the installed definition.
   [[nodiscard]] const game::Terrain* find_terrain(InstanceId instance) const;
 
@@ -35,7 +36,7 @@ class InstalledDefinition {
   std::uint64_t change_count_ = 0;
   ClientWorldFields world_fields_;
   proto::WorldDefinition message_;
-  GatewayLevels levels_;
+  std::shared_ptr<const GatewayLevels> levels_ = std::make_shared<GatewayLevels>();
   game::Terrain terrain_{proto::WorldDefinition{}};
   ViewPolicy policy_;
   bool is_allowlist_required_ = false;

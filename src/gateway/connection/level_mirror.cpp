@@ -38,7 +38,8 @@ Instant LevelMirror::poll() {
 }
 
 void LevelMirror::publish_levels() {
-  definition_.set_levels({loader_.get_levels(), loader_.get_model_hashes()});
+  definition_.set_levels(
+      std::make_shared<GatewayLevels>(loader_.get_levels(), loader_.get_model_hashes()));
   DownloadCatalog::Files files;
   for (const auto& [name, contents] : loader_.list_model_files())
     files["levels/" + name] = {.contents = contents, .content_type = "model/gltf-binary"};

@@ -15,7 +15,7 @@ constexpr std::uint64_t lookup_requester_bit = std::uint64_t{1} << 63U;
 
 }  // namespace
 
-PendingLogouts::PendingLogouts(Environment& environment, ShardLinks& links, MirroredWorld& world,
+PendingLogouts::PendingLogouts(Environment& environment, LinkProxy& links, WorldProxy& world,
                                AccountRequestSender& accounts)
     : links_(links),
       world_(world),
@@ -88,7 +88,7 @@ void PendingLogouts::insert_logout(Key key, std::uint64_t login_epoch, Instant n
   logout.login_epoch = login_epoch;
   logout.deadline = now + GatewayTiming::logout_timeout;
   tracker_.resend_request(key);
-  tracker_.add_request(key, world_.get_mirror().get_holder_shard(key.first));
+  tracker_.add_request(key, world_.get_topics().get_holder_shard(key.first));
   send_due_logouts(now);
 }
 
@@ -112,7 +112,7 @@ void PendingLogouts::check_logouts(Instant now) {
     const Key key = entry->first;
     const bool is_pending = !has_ended(key, entry->second, now);
     if (is_pending && world_.get_store().contains(key.first)) {
-      tracker_.add_request(key, world_.get_mirror().get_holder_shard(key.first));
+      tracker_.add_request(key, world_.get_topics().get_holder_shard(key.first));
     } else {
       tracker_.remove_request(key);
     }
@@ -129,8 +129,8 @@ void PendingLogouts::restart_destination(ShardId shard, Instant now) {
 void PendingLogouts::send_due_logouts(Instant now) {
   for (const auto& due : tracker_.take_due_requests(now)) {
     const auto& [character, nonce] = due.key;
-    const InputWriter writer{*links_.open_feed(due.destination).input_message.mutable_inputs(),
-                             character, logouts_.at(due.key).login_epoch};
+    const InputWriter writer{links_.get_inputs(due.destination), character,
+                             logouts_.at(due.key).login_epoch};
     writer.add_input().mutable_logout()->set_cancelled_nonce(nonce);
   }
 }

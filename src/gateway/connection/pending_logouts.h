@@ -5,7 +5,7 @@
 #include <map>
 
 #include "gateway/connection/account_request_sender.h"
-#include "gateway/mirror/mirrored_world.h"
+#include "gateway/proxy/world_proxy.h"
 #include "gateway/view/subscriptions.h"
 
 namespace nimbara::gateway {
@@ -15,7 +15,7 @@ class PendingLogouts {
   // Returns the nonce that a login has in `character`, or else the one that it would get.
   using NonceFunction = std::function<std::uint64_t(const Object& character)>;
 
-  PendingLogouts(Environment& environment, ShardLinks& links, MirroredWorld& world,
+  PendingLogouts(Environment& environment, LinkProxy& links, WorldProxy& world,
                  AccountRequestSender& accounts);
 
   void add_logout(ObjectId character, std::uint64_t login_epoch, Instant now);
@@ -32,11 +32,10 @@ class PendingLogouts {
   void check_logouts(Instant now);
   // The inputs in flight to `shard` may be lost.
   void restart_destination(ShardId shard, Instant now);
-  [[nodiscard]] bool has_logouts() const { return !logouts_.empty() || !lookups_.empty(); }
 
  private:
   struct Logout {
-    explicit Logout(MirroredWorld& world) : topic(world.get_mirror()) {}
+    explicit Logout(WorldProxy& world) : topic(world.get_topics()) {}
 
     TopicSet topic;  // Keeps the character in the mirror.
     std::uint64_t login_epoch = 0;
@@ -44,7 +43,7 @@ class PendingLogouts {
   };
 
   struct Lookup {
-    explicit Lookup(MirroredWorld& world) : topic(world.get_mirror()) {}
+    explicit Lookup(WorldProxy& world) : topic(world.get_topics()) {}
 
     TopicSet topic;
     std::string account;
@@ -62,8 +61,8 @@ class PendingLogouts {
   [[nodiscard]] bool has_ended(Key key, const Logout& logout, Instant now) const;
   void send_due_logouts(Instant now);
 
-  ShardLinks& links_;
-  MirroredWorld& world_;
+  LinkProxy& links_;
+  WorldProxy& world_;
   AccountRequestSender& accounts_;
   std::map<Key, Logout> logouts_;
   RequestTracker<Key> tracker_;              // The logouts whose characters are in the mirror.

@@ -29,7 +29,7 @@ constexpr Duration registration_interval = 500ms;  // Each update is a cache mis
 
 PlayerChannel::PlayerChannel(Environment& environment, ConnectionId connection,
                              std::size_t max_queued_byte_count)
-    : environment_(&environment),
+    : environment_(environment),
       connection_(connection),
       max_queued_byte_count_(max_queued_byte_count),
       send_time_(environment.get_time()),
@@ -47,7 +47,7 @@ void PlayerChannel::send_message(const proto::FromGateway& message) {
   } else {
     send_fragments(bytes);
   }
-  if (message.has_frame()) frame_summary_.record_frame(message.frame());
+  if (message.has_frame()) resume_point_.record_frame(message.frame());
   if (!message.frame().results().empty()) result_end_offset_ = sent_byte_count_;
 }
 
@@ -62,7 +62,7 @@ void PlayerChannel::send_fragments(const std::string& bytes) {
 }
 
 void PlayerChannel::check_queue_limit() {
-  const std::size_t queued_byte_count = environment_->get_queued_byte_count(connection_);
+  const std::size_t queued_byte_count = environment_.get_queued_byte_count(connection_);
   largest_queued_byte_count_ = std::min(largest_queued_byte_count_, queued_byte_count);
   if (queued_byte_count - largest_queued_byte_count_ <=
       max_queued_byte_count_ + max_excess_byte_count) {
@@ -81,7 +81,7 @@ void PlayerChannel::close_connection(CloseMessage::Reason reason, const std::str
   message.mutable_close()->set_is_final(reason == CloseMessage::REASON_TOKEN_REJECTED &&
                                         !is_token_invalid);
   if (!is_redundant_) send_bytes(message.SerializeAsString());
-  environment_->close(connection_);
+  environment_.close(connection_);
   is_closed_ = true;
   registration_.reset();
 }
@@ -127,7 +127,7 @@ bool PlayerChannel::can_afford_copies(Instant now) const {
   reserve.consume_units(downlink_burst_byte_count / 2);
   return reserve.has_capacity(now) && !is_congested() &&
          (!copy_connection_ ||
-          environment_->get_queued_byte_count(*copy_connection_) <= max_queued_byte_count_);
+          environment_.get_queued_byte_count(*copy_connection_) <= max_queued_byte_count_);
 }
 
 bool PlayerChannel::has_bandwidth(Instant now) {
@@ -157,21 +157,21 @@ bool PlayerChannel::is_congested() const {
   if (sent_byte_count_ - acknowledged_byte_count_ > window_byte_count_) return true;
   // The divisor allows for the overhead of WebSocket and TLS in the queue.
   if (sent_byte_count_ - drained_byte_count_ < max_queued_byte_count_ / 4) return false;
-  const std::size_t queued_byte_count = environment_->get_queued_byte_count(connection_);
+  const std::size_t queued_byte_count = environment_.get_queued_byte_count(connection_);
   if (queued_byte_count == 0) drained_byte_count_ = sent_byte_count_;
   return queued_byte_count > max_queued_byte_count_;
 }
 
 void PlayerChannel::send_bytes(std::string bytes) {
-  send_time_ = environment_->get_time();
+  send_time_ = environment_.get_time();
   round_trips_.record_message(sent_byte_count_, send_time_);
   sent_byte_count_ += bytes.size();
   bandwidth_.consume_units(static_cast<double>(bytes.size()));
   if (copy_connection_) {
     bandwidth_.consume_units(static_cast<double>(bytes.size()));
-    environment_->send(*copy_connection_, bytes);
+    environment_.send(*copy_connection_, bytes);
   }
-  environment_->send(connection_, std::move(bytes));
+  environment_.send(connection_, std::move(bytes));
 }
 
 }  // namespace nimbara::gateway

@@ -7,8 +7,8 @@
 #include "core/rate_limiter.h"
 #include "gateway/balancing/round_trip_meter.h"
 #include "gateway/connection/account_connections.h"
-#include "gateway/connection/frame_summary.h"
 #include "protocol/client.pb.h"
+#include "protocol/codec/resume_point.h"
 
 namespace nimbara::gateway {
 
@@ -19,8 +19,6 @@ class PlayerChannel {
   PlayerChannel(Environment& environment, ConnectionId connection,
                 std::size_t max_queued_byte_count);
 
-  // Call it on the thread that has adopted the connection.
-  void set_environment(Environment& environment) { environment_ = &environment; }
   // The channel keeps `registration` current, until it is closed.
   void set_registration(std::unique_ptr<AccountConnections::Registration> registration) {
     registration_ = std::move(registration);
@@ -53,7 +51,8 @@ class PlayerChannel {
   [[nodiscard]] ConnectionId take_displaced_connection() {
     return registration_ ? std::exchange(registration_->displaced_connection, {}) : ConnectionId{};
   }
-  [[nodiscard]] FrameSummary& get_frame_summary() { return frame_summary_; }
+  // What the frames of the present session have told the client.
+  [[nodiscard]] ResumePoint& get_resume_point() { return resume_point_; }
   // Returns whether too many bytes are queued or unread.
   [[nodiscard]] bool is_congested() const;
   // Returns whether the mean rate is below the downlink limit. It is never false for over 1 s.
@@ -82,7 +81,7 @@ class PlayerChannel {
   void send_bytes(std::string bytes);
   void resize_window(Instant now);
 
-  Environment* environment_;
+  Environment& environment_;
   ConnectionId connection_;
   std::optional<ConnectionId> copy_connection_;
   std::size_t max_queued_byte_count_;
@@ -92,7 +91,7 @@ class PlayerChannel {
   Instant capacity_time_;      // When has_bandwidth was last true.
   RateLimiter bandwidth_;
   RoundTripMeter round_trips_;
-  FrameSummary frame_summary_;
+  ResumePoint resume_point_;
   std::unique_ptr<AccountConnections::Registration> registration_;
   std::uint64_t window_byte_count_;
   WindowPeriod period_;

@@ -32,9 +32,8 @@ RateLimiter make_message_limiter(double factor, Instant now) {
   return limiter;
 }
 
-ClientState make_client_state(const GatewayContext& context, Instant now) {
-  return {.connection_token = context.shared_limits.connection_token,
-          .accept_time = now,
+ClientState make_client_state(Instant now) {
+  return {.accept_time = now,
           .message_limiter = make_message_limiter(1, now),
           .deactivation_limiter = {max_deactivations_per_second, deactivation_burst, now}};
 }
@@ -57,9 +56,8 @@ std::size_t get_account_connection_limit(const GatewayContext& context) {
               : max_user_character_count);
 }
 
-bool has_log_contact(ShardLinks& links) {
-  return std::ranges::any_of(links.get_feeds(),
-                             [](const auto& entry) { return !entry.second.monitor.is_stalled(); });
+bool has_log_contact(const LinkProxy& links) {
+  return !std::ranges::all_of(links.get_feeds(), &FeedStatus::is_stalled);
 }
 
 }  // namespace
@@ -67,44 +65,19 @@ bool has_log_contact(ShardLinks& links) {
 PlayerConnection::PlayerConnection(GatewayContext& context, ConnectionId connection)
     : context_(context),
       channel_(context.environment, connection, context.options.limits.max_queued_byte_count),
-      client_(make_client_state(context, channel_.get_receive_time())) {}
-
-PlayerConnection::PlayerConnection(GatewayContext& context, ConnectionMigration migration)
-    : context_(context),
-      channel_(std::move(migration.channel)),
-      client_(std::move(migration.client)) {
-  channel_.set_environment(context.environment);
-  if (client_.redundancy_key != 0) {
-    accept_offer();
-  } else if (migration.session && client_.claims) {
-    PlayerSession& session = make_session(*client_.claims, migration.session->activation);
-    session.finish_migration(*std::move(migration.session));
-  } else if (client_.pinged_shard && context.feeds.links.has_shard(*client_.pinged_shard)) {
-    context.feeds.links.open_feed(*client_.pinged_shard);
-  }
-}
+      client_(make_client_state(channel_.get_receive_time())) {}
 
 PlayerConnection::~PlayerConnection() {
   context_.accounts.remove_request(to_number(channel_.get_connection()));
   if (Redundancy* offer = find_offer(client_.redundancy_key)) offer->withdraw_offer();
 }
 
-ConnectionMigration PlayerConnection::start_migration() {
-  NIMBARA_CHECK(client_.claims && !channel_.is_closed(),
-                "connection {} is closed or unauthenticated", to_number(channel_.get_connection()));
-  redundancy_.reset();
-  std::optional<SessionMigration> session;
-  if (session_) {
-    client_.proof = session_->get_proof();
-    session = session_->start_migration();
-  }
-  return {std::move(channel_), std::move(client_), std::move(session)};
-}
-
-std::optional<std::size_t> PlayerConnection::find_offer_thread() const {
-  const std::size_t index = get_offer_thread_index(client_.redundancy_key);
-  return client_.redundancy_key == 0 || index == context_.thread_index ? std::nullopt
-                                                                       : std::optional(index);
+std::optional<std::size_t> PlayerConnection::find_offer_worker() const {
+  if (client_.redundancy_key == 0) return std::nullopt;
+  const std::size_t index = get_offer_worker_index(client_.redundancy_key);
+  return index != context_.worker_index && index < context_.options.worker_count
+             ? std::optional(index)
+             : std::nullopt;
 }
 
 bool PlayerConnection::handle_message(std::string_view bytes, bool accepts_only_inputs,
@@ -268,7 +241,7 @@ void PlayerConnection::handle_hello(const proto::ToGateway::Hello& hello, Instan
     client_.advice_mode = hello.accepts_redirect() ? AdviceMode::redirect : AdviceMode::advice;
   }
   client_.redundancy_key = hello.redundancy_key();
-  if (find_offer_thread()) return;
+  if (find_offer_worker()) return;
   if (client_.redundancy_key != 0) return accept_offer();
   register_connection(claims.account, now);
   if (channel_.is_closed()) return;
@@ -364,17 +337,12 @@ void PlayerConnection::start_session(const TokenClaims& claims,
         fmt::format("an account with the prefix '{}' needs a token with claim 'service'",
                     console_account_prefix));
   }
-  make_session(claims, activation).advance_session(now);
-}
-
-PlayerSession& PlayerConnection::make_session(const TokenClaims& claims,
-                                              const proto::ToGateway::Activate& activation) {
   PlayerSession& session =
       session_.emplace(context_, channel_, client_.admission, claims, client_.proof,
                        client_.login_id, activation, client_.advice_mode);
   if (client_.accepts_partial_world_fields) session.accept_partial_world_fields();
   redundancy_.emplace(context_, channel_, session);
-  return session;
+  session.advance_session(now);
 }
 
 void PlayerConnection::stop_session(Instant now) {
@@ -395,28 +363,28 @@ void PlayerConnection::stop_session(Instant now) {
 
 // A standby that doesn't know the character's shard reports its worst link, so that a client never
 // comes here to escape a shard that is down.
-const ShardFeed& PlayerConnection::select_reported_feed(Instant now) {
-  ShardLinks& links = context_.feeds.links;
+const FeedStatus& PlayerConnection::select_reported_feed() {
+  LinkProxy& links = context_.feeds.links;
   if (session_ && context_.definition.is_installed()) return links.open_feed(session_->get_shard());
   // A queued login and a CharacterRequest wait only for shard 0.
   if (is_waiting() && context_.definition.is_installed()) return links.open_feed(directory_shard);
   if (client_.pinged_shard && links.has_shard(*client_.pinged_shard))
     return links.open_feed(*client_.pinged_shard);
-  return std::ranges::max_element(links.get_feeds(), {},
-                                  [now](const auto& entry) {
-                                    const proto::FromGateway::Heartbeat heartbeat =
-                                        entry.second.monitor.make_heartbeat(now);
-                                    return std::pair(!heartbeat.is_log_stable(),
-                                                     heartbeat.log_silence_ms());
-                                  })
-      ->second;
+  auto feeds = links.get_feeds();
+  return *std::ranges::max_element(feeds, {}, [](const FeedStatus& feed) {
+    return std::pair(!feed.is_stable, feed.silence_ms);
+  });
 }
 
 void PlayerConnection::send_heartbeat(Instant now, std::optional<std::size_t> padding_byte_count) {
-  const ShardFeed& feed = select_reported_feed(now);
+  const FeedStatus& feed = select_reported_feed();
   proto::FromGateway message;
   proto::FromGateway::Heartbeat& heartbeat = *message.mutable_heartbeat();
-  heartbeat = feed.monitor.make_heartbeat(now);
+  const Duration publication_delay = context_.feeds.links.get_publication_delay();
+  heartbeat.set_log_silence_ms(feed.silence_ms + publication_delay / 1ms);
+  heartbeat.set_is_log_stable(feed.is_stable &&
+                              publication_delay <= GatewayTiming::max_stable_silence);
+  heartbeat.set_is_lagging(feed.is_lagging);
   // The client measures a standby's round trip itself. A lack of room must not delay a failover.
   DelayRange delays = padding_byte_count ? context_.load.delays.get_measured_delays(feed.shard)
                                          : context_.load.delays.get_delays(feed.shard);

@@ -13,7 +13,6 @@ namespace nimbara::gateway {
 
 // What a client has presented on one connection, and its rate limits there.
 struct ClientState {
-  std::shared_ptr<const void> connection_token;  // A token from SharedLimits.
   Instant accept_time;
   RateLimiter message_limiter;
   RateLimiter deactivation_limiter;
@@ -28,17 +27,9 @@ struct ClientState {
   std::uint64_t redundancy_key = 0;  // Not 0 for a redundant connection.
 };
 
-// A connection between two threads. It refers to the state of neither.
-struct ConnectionMigration {
-  PlayerChannel channel;
-  ClientState client;
-  std::optional<SessionMigration> session;
-};
-
 class PlayerConnection {
  public:
   PlayerConnection(GatewayContext& context, ConnectionId connection);
-  PlayerConnection(GatewayContext& context, ConnectionMigration migration);
   ~PlayerConnection();
   PlayerConnection(const PlayerConnection&) = delete;
   PlayerConnection& operator=(const PlayerConnection&) = delete;
@@ -57,17 +48,11 @@ class PlayerConnection {
   [[nodiscard]] Instant get_check_time() const;
   // Enforces the account's limit of connections. Both checks do so too.
   void close_if_displaced();
-  // Requires an open, authenticated connection whose session, if any, can migrate, and which has
-  // accepted no offer. Destroy the object afterwards.
-  [[nodiscard]] ConnectionMigration start_migration();
-  // Makes a connection with a redundancy key carry its offer's copies, or closes it.
-  void accept_offer();
-
   [[nodiscard]] bool is_standby() const {
     return client_.claims && !session_ && client_.redundancy_key == 0 && !is_waiting();
   }
-  // Returns the thread that has made the offer of a redundant connection, unless it is this one.
-  [[nodiscard]] std::optional<std::size_t> find_offer_thread() const;
+  // Returns the worker that has made the offer of a redundant connection, unless it is this one.
+  [[nodiscard]] std::optional<std::size_t> find_offer_worker() const;
   [[nodiscard]] PlayerChannel& get_channel() { return channel_; }
   // Null unless the connection is active and open.
   [[nodiscard]] PlayerSession* find_session() {
@@ -90,13 +75,13 @@ class PlayerConnection {
   [[nodiscard]] std::optional<TokenClaims> authenticate_hello(const proto::ToGateway::Hello& hello);
   void register_connection(const std::string& account, Instant now);
   [[nodiscard]] Redundancy* find_offer(std::uint64_t key) const;
+  // Makes a connection with a redundancy key carry its offer's copies, or closes it.
+  void accept_offer();
   void forward_copy(const proto::ToGateway& message, Instant now);
   void start_session(const TokenClaims& claims, const proto::ToGateway::Activate& activation,
                      Instant now);
-  PlayerSession& make_session(const TokenClaims& claims,
-                              const proto::ToGateway::Activate& activation);
   void stop_session(Instant now);
-  [[nodiscard]] const ShardFeed& select_reported_feed(Instant now);
+  [[nodiscard]] const FeedStatus& select_reported_feed();
   // A ping has `padding_byte_count` if its client suspects that the active gateway has failed.
   void send_heartbeat(Instant now, std::optional<std::size_t> padding_byte_count = std::nullopt);
   void reject_message(const std::string& detail);

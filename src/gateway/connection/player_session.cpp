@@ -4,7 +4,6 @@
 #include "game/transaction/objects.h"
 #include "gateway/connection/access_control.h"
 #include "gateway/connection/session_proof.h"
-#include "protocol/codec/area_keys.h"
 #include "protocol/codec/districts.h"
 #include "protocol/codec/player_limits.h"
 
@@ -19,21 +18,10 @@ constexpr Duration lent_inventory_timeout = 2s;
 // A new leader sends its first directory within 2 s. A few logins cost less than that wait.
 constexpr Duration directory_timeout = 2500ms;
 constexpr std::size_t max_undirected_session_count = 32;
-// A character keeps its area key until it has moved this far along an axis, so that a crowd on the
-// border of two tiles causes no migrations.
-constexpr std::int64_t area_hysteresis = std::int64_t{128} * quanta_per_meter;
-
-bool is_within_hysteresis(Vector3 first, Vector3 second) {
-  return std::max(std::abs(std::int64_t{first.x} - second.x),
-                  std::abs(std::int64_t{first.y} - second.y)) < area_hysteresis;
-}
-
 // The mirror's time is behind by the gateway's own backlog, which is no silence of the shard.
-std::int64_t get_login_expiry_us(const ShardFeed& feed, Instant now) {
-  const Duration backlog =
-      now - feed.monitor.get_confirmed_time() - 1ms * feed.monitor.get_silence_ms();
-  return feed.subscription.get_world_time_us() +
-         to_microseconds(std::max(backlog, Duration{}) + replacement_lifetime);
+std::int64_t get_login_expiry_us(const FeedStatus& feed, Instant now) {
+  const Duration backlog = now - feed.confirmed_time - 1ms * feed.silence_ms;
+  return feed.world_time_us + to_microseconds(std::max(backlog, Duration{}) + replacement_lifetime);
 }
 
 }  // namespace
@@ -45,14 +33,14 @@ PlayerSession::PlayerSession(GatewayContext& context, PlayerChannel& channel,
     : context_(context),
       channel_(channel),
       admission_(admission),
-      positions_(context.feeds.links, context.feeds.world.get_mirror(), activation,
+      positions_(context.feeds.links, context.feeds.world, activation,
                  context.environment.get_time()),
       lookup_(context.feeds, positions_, activation),
       login_(context, channel, lookup_, std::move(claims), std::move(proof), login_id),
       inputs_(context, channel, lookup_, login_.get_claims()),
       frames_(context, channel, lookup_, positions_, login_.get_claims().is_service),
       advice_mode_(advice_mode) {
-  channel.get_frame_summary() = FrameSummary(activation);
+  channel.get_resume_point() = ResumePoint(activation);
   const std::optional<proto::SessionProof>& resumed = get_proof();
   if (!resumed) return;
   frames_.resume_session(activation);
@@ -68,59 +56,6 @@ void PlayerSession::claim_character() {
     return;
   }
   lookup_.set_id(ObjectId{proof->character()}, /*is_claimed=*/true);
-}
-
-std::optional<std::uint64_t> PlayerSession::update_area_key() {
-  const Object* character = lookup_.find_character();
-  if (character == nullptr) return std::nullopt;
-  if (!area_position_ || !is_within_hysteresis(*area_position_, character->pose.position))
-    area_position_ = character->pose.position;
-  return get_area_key(get_area_tile(*area_position_), character->id);
-}
-
-// A client repeats an inspection and a logout only after its own switch. Another thread would lack
-// the contents of a lent character, and the objects of a silent shard.
-bool PlayerSession::can_migrate() {
-  const Object* character = lookup_.find_character();
-  if (character == nullptr || login_.is_logging_out()) return false;
-  if (!is_thread_confirmed_ || !frames_.has_subscribed()) return true;
-  const FrameSummary& summary = channel_.get_frame_summary();
-  const ShardFeed* feed = context_.feeds.links.find_feed(get_shard());
-  return frames_.is_established() && (!inspection_ || summary.has_inspection_ended()) &&
-         context_.feeds.world.has_private_state(*character) && !summary.is_view_stalled() &&
-         feed != nullptr && !feed->monitor.is_silent() && !channel_.is_congested();
-}
-
-SessionMigration PlayerSession::start_migration() {
-  return {.character = get_character(),
-          .activation = channel_.get_frame_summary().make_activation(get_shard()),
-          .inputs = std::move(inputs_.get_queue()),
-          .inspection = frames_.is_established() ? std::nullopt : inspection_,
-          .advice_mode = advice_mode_,
-          .advice = {.location = advice_.location, .addresses = advice_.addresses},
-          .area_position = area_position_};
-}
-
-void PlayerSession::finish_migration(SessionMigration migration) {
-  lookup_.set_id(migration.character, /*is_claimed=*/false);
-  inputs_.get_queue() = std::move(migration.inputs);
-  if (migration.inspection) start_inspection(*migration.inspection);
-  advice_mode_ = migration.advice_mode;
-  advice_ = std::move(migration.advice);
-  area_position_ = migration.area_position;
-  confirm_thread();
-}
-
-void PlayerSession::start_inspection(const proto::ToGateway::Inspect& request) {
-  frames_.get_private_view().start_inspection(request);
-  channel_.get_frame_summary().record_inspection_request();
-  inspection_ = request.holder() == 0 ? std::nullopt : std::optional(request);
-}
-
-void PlayerSession::prepare_round() {
-  const Object* character = find_controlled_character();
-  if (character != nullptr) channel_.get_frame_summary().set_round_tick(character->tick);
-  frames_.prepare_round(character);
 }
 
 void PlayerSession::refuse_login() {
@@ -143,7 +78,7 @@ void PlayerSession::handle_request(const proto::ToGateway& request, Instant now)
       return;
     }
   }
-  if (request.has_inspect()) start_inspection(request.inspect());
+  if (request.has_inspect()) frames_.get_private_view().start_inspection(request.inspect());
   if (request.has_logout() && !login_.is_logging_out()) {
     login_.start_logout();
     result_deadline_ = now + logout_result_timeout;
@@ -182,7 +117,7 @@ bool PlayerSession::try_complete_join(Instant now) {
   advance_session(now);
   const Object* character = find_controlled_character();
   const std::optional<proto::SessionProof>& proof = get_proof();
-  if (character == nullptr || !proof || !is_thread_confirmed_) return false;
+  if (character == nullptr || !proof) return false;
   frames_.follow_character(*character);
   if (!frames_.can_start_view(now)) return false;
   frames_.set_welcome(renew_session_proof(*proof, character->id, login_.get_claims(),
@@ -200,7 +135,7 @@ void PlayerSession::check_record_loss(Instant now) {
 
 void PlayerSession::handle_forced_recovery(ShardId shard, LogIndex surviving_index) {
   if (frames_.is_established() && (shard == get_shard() || frames_.is_showing_shard(shard)) &&
-      channel_.get_frame_summary().get_shown_index(shard) > surviving_index)
+      LogIndex{channel_.get_resume_point().get_index(to_number(shard))} > surviving_index)
     frames_.expire_after_record_loss();
 }
 
@@ -251,7 +186,7 @@ void PlayerSession::advance_login(Instant now) {
   if (newer_copy == nullptr && game::is_deleted(user))
     return admission_.skip_deleted_character(channel_);
   if (!login_.check_refusal(user) || admission_.is_queued() || must_await_directory(now) ||
-      try_redirect() || !is_thread_confirmed_)
+      try_redirect())
     return;
   frames_.follow_character(*character);
   if (!frames_.has_subscribed() || !frames_.can_send_welcome(*character)) return;

@@ -15,17 +15,6 @@ namespace nimbara::gateway {
 // What a client's Hello asks for.
 enum class AdviceMode : std::uint8_t { none, advice, redirect };
 
-// What a session takes to another thread, besides its proof.
-struct SessionMigration {
-  ObjectId character{};
-  proto::ToGateway::Activate activation;
-  InputQueue inputs;
-  std::optional<proto::ToGateway::Inspect> inspection;  // No frame has answered it.
-  AdviceMode advice_mode{};
-  AdviceState advice;
-  std::optional<Vector3> area_position;
-};
-
 // Every method that ends the session does so by closing the channel.
 class PlayerSession {
  public:
@@ -45,20 +34,6 @@ class PlayerSession {
   // Returns the shard that gets the session's requests.
   [[nodiscard]] ShardId get_shard() const { return lookup_.get_shard(); }
   [[nodiscard]] std::size_t count_near_objects() const { return frames_.count_near_objects(); }
-
-  // Returns the key of protocol/codec/area_keys.h that chooses the session's thread, once the
-  // mirror has the character.
-  [[nodiscard]] std::optional<std::uint64_t> update_area_key();
-  // Until confirm_thread, the session neither logs in nor subscribes to a cell.
-  [[nodiscard]] bool is_thread_confirmed() const { return is_thread_confirmed_; }
-  void confirm_thread() { is_thread_confirmed_ = true; }
-  // Returns whether another thread can continue the session without the client's help, and without
-  // a loss of anything that the client sees.
-  [[nodiscard]] bool can_migrate();
-  // Requires can_migrate. Destroy the session afterwards.
-  [[nodiscard]] SessionMigration start_migration();
-  // Call it on a new session, which was constructed with `migration.activation`.
-  void finish_migration(SessionMigration migration);
 
   // The log has no capacity to register or wake the character.
   void refuse_login();
@@ -93,7 +68,7 @@ class PlayerSession {
   }
   // Call both once in every round that it needs, from a successful try_complete_join on. Without
   // `round` the second sends only a first frame.
-  void prepare_round();
+  void prepare_round() { frames_.prepare_round(find_controlled_character()); }
   void publish_round(const std::optional<Round>& round, FrameScratch& scratch, Instant now) {
     frames_.publish_round(round, scratch, now);
   }
@@ -101,7 +76,6 @@ class PlayerSession {
  private:
   [[nodiscard]] bool must_await_directory(Instant now) const;
   [[nodiscard]] bool try_redirect();
-  void start_inspection(const proto::ToGateway::Inspect& request);
   void claim_character();
   void advance_login(Instant now);
   void send_login(const Object& character, bool is_trial);
@@ -124,9 +98,6 @@ class PlayerSession {
   AdviceMode advice_mode_;
   AdviceState advice_;
   bool has_claimed_character_ = false;
-  bool is_thread_confirmed_ = false;
-  std::optional<Vector3> area_position_;                 // A recent position of the character.
-  std::optional<proto::ToGateway::Inspect> inspection_;  // The latest request, unless it stops.
 };
 
 }  // namespace nimbara::gateway

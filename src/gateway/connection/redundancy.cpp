@@ -30,8 +30,8 @@ void Redundancy::record_round_trip(Duration round_trip, Instant now) {
     return;
   }
   const std::uint64_t key =
-      (context_.environment.draw_random_number() | 1U) * max_gateway_thread_count +
-      context_.thread_index;
+      (context_.environment.draw_random_number() | 1U) * max_gateway_worker_count +
+      context_.worker_index;
   if (!context_.redundancy_offers.try_emplace(key, this).second) return;
   key_ = key;
   base_round_trip_ = channel_.get_min_round_trip();

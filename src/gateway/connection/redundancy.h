@@ -9,9 +9,9 @@ namespace nimbara::gateway {
 
 class PlayerSession;
 
-// Returns the index of the thread that has made the offer with `key`.
-[[nodiscard]] constexpr std::size_t get_offer_thread_index(std::uint64_t key) {
-  return key % max_gateway_thread_count;
+// Returns the index of the worker that has made the offer with `key`.
+[[nodiscard]] constexpr std::size_t get_offer_worker_index(std::uint64_t key) {
+  return key % max_gateway_worker_count;
 }
 
 // One per active connection. While it has an offer, GatewayContext::redundancy_offers points to it.

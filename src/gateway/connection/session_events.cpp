@@ -35,25 +35,24 @@ void SessionEvents::write_events(const Object& character, const Object& viewpoin
 }
 
 RootCopy SessionEvents::make_root_copy(const Object& root) const {
-  return {root, find_confirmed_point(root), context_.feeds.world.get_loan_count(root),
-          context_.feeds.world.get_teleport_count(root),
-          context_.feeds.world.get_continuity_id(root)};
+  const ObjectHistory& history = context_.feeds.world.get_history(root);
+  return {root, find_confirmed_point(root), history.loan_count, history.teleport_count,
+          history.continuity_id};
 }
 
 // A sealed copy is current for as long as its destination has not imported it.
 FeedPoint SessionEvents::find_confirmed_point(const Object& root) const {
-  const ShardLinks& links = context_.feeds.links;
-  const MergedStore& store = context_.feeds.world.get_mirror().get_merged_store();
-  const ObjectIndex index = store.get_store().get_index(root);
+  const LinkProxy& links = context_.feeds.links;
+  const OriginTable& store = context_.feeds.world.get_origins();
+  const ObjectIndex index = context_.feeds.world.get_store().get_index(root);
   if (const std::optional<ShardId> shard = store.get_source(index)) {
-    return {links.find_feed(*shard)->monitor.get_confirmed_time(), shard,
+    return {links.get_feed(*shard).confirmed_time, shard,
             context_.feeds.events.get_reached_index(*shard)};
   }
-  const MergedStore::Departure& departure = store.get_departure(index);
-  const ShardFeed* feed = links.find_feed(departure.destination);
-  const bool is_sealed =
-      feed != nullptr && feed->lacks_import(departure.source, departure.sequence);
-  return {.time = is_sealed ? feed->monitor.get_confirmed_time() : Instant::min()};
+  const OriginTable::Departure& departure = store.get_departure(index);
+  const FeedStatus& feed = links.get_feed(departure.destination);
+  const bool is_sealed = feed.lacks_import(departure.source, departure.sequence);
+  return {.time = is_sealed ? feed.confirmed_time : Instant::min()};
 }
 
 SessionEvents::RouteSearch SessionEvents::make_route_search(Tick seen_tick, const Object& viewpoint,
@@ -66,7 +65,7 @@ SessionEvents::RouteSearch SessionEvents::make_route_search(Tick seen_tick, cons
   const Duration max_tick_error = std::max<Duration>(1s, 2 * slot_duration);
   // A tick is the slot of its change, or runs ahead of it.
   const Duration seen_time = to_time(std::min(seen_tick, viewpoint.tick));
-  const Duration slot_time = to_time(context_.feeds.scheduler.get_slot());
+  const Duration slot_time = to_time(context_.feeds.progress.slot);
   const Duration min_lead = std::max(to_time(viewpoint.tick) - slot_time, Duration{});
   // With a larger lead, `seen_time` is no estimate of a world time.
   Duration start_time = slot_time - event_retention;
@@ -108,8 +107,7 @@ void SessionEvents::search_route(const Object& viewpoint, bool is_spectating) {
 }
 
 void SessionEvents::request_trail(const Object& viewpoint, TrailRange range) {
-  const MergedStore& store = context_.feeds.world.get_mirror().get_merged_store();
-  const std::optional<ShardId> shard = store.get_source(store.get_store().get_index(viewpoint));
+  const std::optional<ShardId> shard = context_.feeds.world.get_source(viewpoint);
   if (!shard) return;
   range.epoch = viewpoint.epoch;
   const Instant now = context_.environment.get_time();

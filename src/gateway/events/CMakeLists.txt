@@ -1,2 +1,2 @@
-nimbara_add_library(gateway_events nimbara_core nimbara_gateway_mirror nimbara_gateway_upstream
+nimbara_add_library(gateway_events nimbara_core nimbara_gateway_mirror nimbara_gateway_proxy
   nimbara_objects nimbara_protocol)

@@ -25,8 +25,7 @@ struct Listener {
   bool is_target_offline = false;       // So the viewpoint is the spectator's own character.
 };
 
-// It queues nothing: a client that can't take events now reads them from the store later. The
-// methods of different instances may run concurrently.
+// It queues nothing: a client that can't take events now reads them from the store later.
 class EventDelivery {
  public:
   // Returns a signature of its argument that holds for this session at every gateway.

@@ -56,10 +56,9 @@ void EventShards::update_shards(std::span<const ShardId> nearby_shards) {
 
 bool EventShards::check_completion(ShardId shard, FormerShard& former) {
   if (former.end_index) return delivery_.has_read_stream(get_area_stream(shard), *former.end_index);
-  const ShardFeed& feed = links_.open_feed(shard);
-  if (feed.subscription.is_synchronized() &&
-      feed.monitor.get_confirmed_time() >= former.departure_time) {
-    former.end_index = feed.subscription.get_index();
+  const FeedStatus& feed = links_.open_feed(shard);
+  if (feed.is_synchronized && feed.confirmed_time >= former.departure_time) {
+    former.end_index = feed.index;
   } else if (links_.get_time() - former.departure_time >= gateway_event_retention) {
     delivery_.report_gap();
     return true;

@@ -6,13 +6,13 @@
 #include <vector>
 
 #include "gateway/events/event_delivery.h"
-#include "gateway/upstream/shard_links.h"
+#include "gateway/proxy/link_proxy.h"
 
 namespace nimbara::gateway {
 
 class EventShards {
  public:
-  EventShards(ShardLinks& links, EventDelivery& delivery) : links_(links), delivery_(delivery) {}
+  EventShards(LinkProxy& links, EventDelivery& delivery) : links_(links), delivery_(delivery) {}
 
   // The character may have been teleported since the client's last frame.
   void resume_after(const proto::ToGateway::Activate& activate);
@@ -32,7 +32,7 @@ class EventShards {
 
   [[nodiscard]] bool check_completion(ShardId shard, FormerShard& former);
 
-  ShardLinks& links_;
+  LinkProxy& links_;
   EventDelivery& delivery_;
   std::optional<ShardId> resumed_shard_;  // Until the first update_shards.
   std::vector<ShardId> nearby_shards_;

@@ -15,17 +15,20 @@ void DoorIndex::update_object(const Object& object) {
 
 void DoorIndex::remove_object(const Object& object) {
   if (game::get_kind(object) != proto::KIND_DOOR) return;
+  has_changed_ = true;
   doors_.erase(object.id);
   coupled_ids_.erase(object.id);
 }
 
-void DoorIndex::refresh_coupled_doors(const ObjectStore& store) {
+bool DoorIndex::refresh_coupled_doors(const ObjectStore& store) {
   for (const ObjectId id : coupled_ids_) doors_.update_door(store.get(id));
+  return std::exchange(has_changed_, false) || !coupled_ids_.empty();
 }
 
 bool DoorIndex::is_line_obstructed(const game::Terrain& terrain, const Pose& pose,
                                    Vector3 end) const {
-  return game::ObstacleMap(terrain, doors_, owned_objects_).is_line_obstructed(pose, end);
+  const ObjectStore owned_objects;  // Empty: a gateway knows every door by its saved state.
+  return game::ObstacleMap(terrain, doors_, owned_objects).is_line_obstructed(pose, end);
 }
 
 }  // namespace nimbara::gateway

@@ -20,18 +20,20 @@ void FormerLinkTable::record_removal(const Object& object, RoundNumber round) {
 }
 
 void FormerLinkTable::add_link(ObjectId first, ObjectId second, RoundNumber round) {
-  expiry_queue_.push_back(links_.emplace(first, FormerLink{second, round}));
-  expiry_queue_.push_back(links_.emplace(second, FormerLink{first, round}));
+  links_.emplace(expiry_queue_.emplace_back(first), FormerLink{second, round});
+  links_.emplace(expiry_queue_.emplace_back(second), FormerLink{first, round});
   latest_round_ = round;
 }
 
-void FormerLinkTable::erase_expired_links(RoundNumber round) {
+bool FormerLinkTable::erase_expired_links(RoundNumber round) {
+  const std::size_t link_count = links_.size();
   for (; !expiry_queue_.empty(); expiry_queue_.pop_front()) {
-    const RoundNumber loss_round = expiry_queue_.front()->second.round;
-    if (loss_round + retained_round_count > round) break;
-    latest_expired_round_ = loss_round;
-    links_.erase(expiry_queue_.front());
+    const auto oldest = links_.lower_bound(expiry_queue_.front());
+    if (oldest->second.round + retained_round_count > round) break;
+    latest_expired_round_ = oldest->second.round;
+    links_.erase(oldest);
   }
+  return latest_round_ == round || links_.size() != link_count;
 }
 
 }  // namespace nimbara::gateway

@@ -21,7 +21,8 @@ class FormerLinkTable {
   void record_change(const Object& before, const Object& after, RoundNumber round);
   // Adds all links of an object that leaves the mirror. It or a partner may return without them.
   void record_removal(const Object& object, RoundNumber round);
-  void erase_expired_links(RoundNumber round);
+  // Returns whether the table has changed since the call for the previous round.
+  bool erase_expired_links(RoundNumber round);
 
   [[nodiscard]] bool has_link_after(RoundNumber round) const { return latest_round_ > round; }
   // Returns whether find_links may lack a link that was lost after `round`.
@@ -38,7 +39,7 @@ class FormerLinkTable {
   void add_link(ObjectId first, ObjectId second, RoundNumber round);
 
   LinkMap links_;
-  std::deque<LinkMap::iterator> expiry_queue_;
+  std::deque<ObjectId> expiry_queue_;  // The keys of links_, in the order of their insertion.
   RoundNumber latest_round_ = 0;
   RoundNumber latest_expired_round_ = 0;
 };

@@ -2,26 +2,28 @@
 
 namespace nimbara::gateway {
 
-void GroupTable::invalidate_object(ObjectIndex index) {
+void GroupTable::invalidate_object(const ObjectStore& store, ObjectIndex index) {
   dissolve_group(index);
-  const auto& links = store_.get_elements()[index].data->links();
+  const auto& links = store.get_elements()[index].data->links();
   if (!links.empty()) invalid_indexes_.push_back(index);
   for (const std::uint64_t link : links) {
-    if (const Object* object = store_.find(ObjectId{link})) {
-      dissolve_group(store_.get_index(*object));
+    if (const Object* object = store.find(ObjectId{link})) {
+      dissolve_group(store.get_index(*object));
     }
   }
 }
 
-void GroupTable::rebuild_groups() {
-  numbers_.resize(store_.get_elements().size(), no_group);
+bool GroupTable::rebuild_groups(const ObjectStore& store) {
+  if (invalid_indexes_.empty()) return false;
+  numbers_.resize(store.get_elements().size(), no_group);
   for (const ObjectIndex index : invalid_indexes_) {
-    const Object& object = store_.get_elements()[index];
+    const Object& object = store.get_elements()[index];
     if (numbers_[index] == no_group && object.id != ObjectId{} && !object.data->links().empty()) {
-      collect_group(index);
+      collect_group(store, index);
     }
   }
   invalid_indexes_.clear();
+  return true;
 }
 
 void GroupTable::dissolve_group(ObjectIndex member) {
@@ -34,7 +36,7 @@ void GroupTable::dissolve_group(ObjectIndex member) {
   unused_numbers_.push_back(number);
 }
 
-void GroupTable::collect_group(ObjectIndex member) {
+void GroupTable::collect_group(const ObjectStore& store, ObjectIndex member) {
   if (unused_numbers_.empty()) {
     unused_numbers_.push_back(static_cast<GroupNumber>(groups_.size()));
     groups_.emplace_back();
@@ -42,13 +44,13 @@ void GroupTable::collect_group(ObjectIndex member) {
   const GroupNumber number = unused_numbers_.back();
   unused_numbers_.pop_back();
   MirroredGroup& group = groups_[number];
-  group.ids.push_back(store_.get_elements()[member].id);
+  group.ids.push_back(store.get_elements()[member].id);
   HashSet<ObjectId> visited_ids{group.ids.front()};
   for (std::size_t next = 0; next < group.ids.size(); ++next) {
-    const Object* object = store_.find(group.ids[next]);
+    const Object* object = store.find(group.ids[next]);
     // A linked object has another group only if the feed sent a link in one direction.
-    if (object == nullptr || numbers_[store_.get_index(*object)] != no_group) continue;
-    numbers_[group.indexes.emplace_back(store_.get_index(*object))] = number;
+    if (object == nullptr || numbers_[store.get_index(*object)] != no_group) continue;
+    numbers_[group.indexes.emplace_back(store.get_index(*object))] = number;
     for (const std::uint64_t link : object->data->links()) {
       if (visited_ids.insert(ObjectId{link}).second) group.ids.push_back(ObjectId{link});
     }

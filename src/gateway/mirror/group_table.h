@@ -17,12 +17,11 @@ class GroupTable {
   using GroupNumber = std::uint32_t;
   static constexpr GroupNumber no_group = UINT32_MAX;
 
-  explicit GroupTable(const ObjectStore& store) : store_(store) {}
-
   // Call it when the object is new, has other links, or is about to be removed. Its group and those
   // of its linked objects are absent until rebuild_groups.
-  void invalidate_object(ObjectIndex index);
-  void rebuild_groups();
+  void invalidate_object(const ObjectStore& store, ObjectIndex index);
+  // Returns whether any group has changed since the previous call.
+  bool rebuild_groups(const ObjectStore& store);
 
   [[nodiscard]] GroupNumber find_group_number(ObjectIndex index) const {
     return index < numbers_.size() ? numbers_[index] : no_group;
@@ -33,9 +32,8 @@ class GroupTable {
 
  private:
   void dissolve_group(ObjectIndex member);
-  void collect_group(ObjectIndex member);
+  void collect_group(const ObjectStore& store, ObjectIndex member);
 
-  const ObjectStore& store_;
   std::vector<MirroredGroup> groups_;
   std::vector<GroupNumber> unused_numbers_;
   std::vector<GroupNumber> numbers_;  // By ObjectIndex.

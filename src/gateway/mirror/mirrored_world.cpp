@@ -22,47 +22,89 @@ bool MirroredWorld::apply_update(ShardFeed& feed, const proto::FeedUpdate& updat
   return mirror_.apply_update(feed, update);
 }
 
-void MirroredWorld::begin_round() {
+std::shared_ptr<const WorldVersion> MirroredWorld::make_version(bool ends_period) {
   tiles_.begin_round();
-  groups_.rebuild_groups();
-  former_links_.erase_expired_links(tiles_.get_round_number());
-  doors_.refresh_coupled_doors(get_store());
+  changes_.has_groups = groups_.rebuild_groups(get_store());
+  changes_.has_former_links = former_links_.erase_expired_links(tiles_.get_round_number());
+  changes_.has_doors = doors_.refresh_coupled_doors(get_store());
+  std::shared_ptr<const WorldVersion> version = versions_.make_version(
+      std::exchange(changes_, {}), [&](const WorldChanges& changes, WorldVersion& buffer) {
+        copy_changes(changes, buffer);
+        buffer.is_period_ended = ends_period;
+      });
+  if (ends_period) tiles_.end_period();
+  return version;
+}
+
+void MirroredWorld::copy_changes(const WorldChanges& changes, WorldVersion& version) const {
+  version.round_number = tiles_.get_round_number();
+  version.period = tiles_.get_period();
+  version.has_postures = tiles_.has_postures();
+  version.store.copy_changes(get_store(), changes);
+  version.origins = mirror_.get_merged_store();
+  version.records.resize(histories_.size());
+  changes.changed_objects.visit_indexes([&](ObjectIndex index) {
+    version.records[index] = {histories_[index], tiles_.get_placement(index),
+                              field_filter_.get_filtered_data(get_store().get_element(index))};
+  });
+  version.last_partitions = last_partitions_;
+  version.tiles.resize(tiles_.get_tiles().size());
+  changes.tiles.visit_indexes([&](TileIndex index) {
+    const TileContent& source = tiles_.get_tiles()[index];
+    TileContent& tile = version.tiles[index];
+    // Most changes are steps, which spare the atomic counter of the list.
+    if (tile.member_list != source.member_list) return void(tile = source);
+    tile.states = source.states;
+    tile.change_round = source.change_round;
+  });
+  if (changes.has_tile_directory) version.tile_directory = tiles_.get_directory();
+  version.new_tiles = tiles_.get_new_tiles();
+  if (changes.has_groups) version.groups = groups_;
+  if (changes.has_former_links) version.former_links = former_links_;
+  if (changes.has_doors) version.doors = doors_;
+  version.departed_roots = mirror_.get_locator().list_departed_roots();
+  std::erase_if(version.departed_roots, [&](ObjectIndex index) {
+    return tiles_.get_placement(index).tile == absent_tile_index;
+  });
+  version.nonexistent_ids = mirror_.get_locator().list_nonexistent_holders();
 }
 
 void MirroredWorld::handle_movement(std::span<const ObjectIndex> indexes) {
   tiles_.record_steps(indexes, update_slot_);
-  for (const ObjectIndex index : indexes) last_partitions_[index] = update_partition_;
+  for (const ObjectIndex index : indexes) {
+    last_partitions_[index] = update_partition_;
+    changes_.moved_objects.insert_index(index);
+  }
 }
 
 void MirroredWorld::handle_upsert(ObjectIndex index, const Object* before) {
-  if (index >= objects_.size()) {
-    objects_.resize(index + 1);
-    holder_revisions_.resize(index + 1);
+  if (index >= histories_.size()) {
+    histories_.resize(index + 1);
     last_partitions_.resize(index + 1);
   }
   const Object& object = get_store().get_elements()[index];
   tiles_.record_change(index);
   if (before == nullptr || !std::ranges::equal(before->data->links(), object.data->links())) {
-    groups_.invalidate_object(index);
+    groups_.invalidate_object(get_store(), index);
     if (before != nullptr)
       former_links_.record_change(*before, object, tiles_.get_round_number() + 1);
   }
   if (before == nullptr || before->tick != object.tick || before->epoch != object.epoch)
     last_partitions_[index] = object.tick == update_tick_ ? update_partition_ : PartitionId{};
-  if (object.is_lent() && (before == nullptr || !before->is_lent())) ++objects_[index].loan_count;
+  if (object.is_lent() && (before == nullptr || !before->is_lent())) ++histories_[index].loan_count;
   if (before != nullptr && (before->pose.position != object.pose.position ||
                             before->pose.instance != object.pose.instance)) {
-    ++objects_[index].teleport_count;
+    ++histories_[index].teleport_count;
   }
   // Every change raises the tick, and only the incremental feed of the source has each change.
   const bool is_continuous =
       before != nullptr &&
       (before->tick == object.tick ||
        (incremental_shard_ && mirror_.get_merged_store().get_source(index) == incremental_shard_));
-  if (!is_continuous) objects_[index].continuity_id = ++last_continuity_id_;
+  if (!is_continuous) histories_[index].continuity_id = ++last_continuity_id_;
   doors_.update_object(object);
   field_filter_.handle_upsert(object, before);
-  holder_revisions_[index] = ++last_holder_revision_;
+  mark_holder_changed(object.id);
   mark_holder_changed(object.holder);
   if (before != nullptr) mark_holder_changed(before->holder);
 }
@@ -71,15 +113,18 @@ void MirroredWorld::handle_removal(ObjectIndex index) {
   mark_holder_changed(get_store().get_elements()[index].holder);
   doors_.remove_object(get_store().get_elements()[index]);
   field_filter_.remove_object(get_store().get_elements()[index]);
-  groups_.invalidate_object(index);
+  groups_.invalidate_object(get_store(), index);
   former_links_.record_removal(get_store().get_elements()[index], tiles_.get_round_number() + 1);
   tiles_.remove_object(index);
-  objects_[index] = {};
+  histories_[index] = {};
+  changes_.changed_objects.insert_index(index);
 }
 
 void MirroredWorld::mark_holder_changed(ObjectId holder) {
   if (const Object* object = get_store().find(holder)) {
-    holder_revisions_[get_store().get_index(*object)] = ++last_holder_revision_;
+    const ObjectIndex index = get_store().get_index(*object);
+    histories_[index].holder_revision = ++last_holder_revision_;
+    changes_.changed_objects.insert_index(index);
   }
 }
 

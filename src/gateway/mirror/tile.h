@@ -1,5 +1,4 @@
-// The visible objects of one layer in one square of the world, and immutable snapshots of them. A
-// client's state of a tile is a pointer to a snapshot.
+// The visible objects of one layer in one square of the world.
 #pragma once
 
 #include <boost/smart_ptr/intrusive_ptr.hpp>
@@ -17,7 +16,7 @@ inline constexpr int tile_shift = 18;  // 64 m (journal/layered-streams.md).
 static_assert(tile_shift <= fine_cell_shift, "the mirror must have all objects of a tile or none");
 inline constexpr std::int32_t tile_side = 1 << (tile_shift - view_unit_shift);  // In view units.
 
-// Counts the rounds of a gateway from 1.
+// Counts the versions of a mirror from 1.
 using RoundNumber = std::uint64_t;
 
 // A period has the changes between two rounds. A near set has those of at most this many.
@@ -102,65 +101,33 @@ struct TileMember {
   std::shared_ptr<const proto::ObjectData> details;
 };
 
-template <typename Type>
-using ReferenceCounted = boost::intrusive_ref_counter<Type, boost::thread_unsafe_counter>;
-
-// Copied on write, so that the snapshots of a tile share it until a member changes.
-struct MemberList : ReferenceCounted<MemberList> {
+// Copied on write, so that the versions and snapshots of a tile share it until a member changes.
+struct MemberList : boost::intrusive_ref_counter<MemberList> {
   std::vector<TileMember> members;  // By element.
 };
 
-struct TileSnapshot : ReferenceCounted<TileSnapshot> {
-  struct Bounds {
-    Vector3 low;
-    Vector3 high;
-  };
+// The index of a tile in the mirror's array. It is reused once the tile has no object.
+using TileIndex = std::uint32_t;
+inline constexpr TileIndex absent_tile_index = UINT32_MAX;
 
-  TileSnapshot(boost::intrusive_ptr<const MemberList> list,
-               std::vector<ElementState> element_states)
-      : member_list(std::move(list)), states(std::move(element_states)) {}
-
-  [[nodiscard]] std::span<const TileMember> get_members() const { return member_list->members; }
-  // Returns whether `element` has the member and the details of `state`. It reads no member.
-  [[nodiscard]] bool has_version_of(const ElementState& state, std::size_t element) const {
-    return state.get_version() == (element < states.size() ? states[element].get_version() : 0);
-  }
-  [[nodiscard]] bool has_member(const TileMember& member, std::size_t element) const {
-    return element < states.size() && member.continues(get_members()[element]);
-  }
-
-  // These two belong to the TileEncoder.
-  mutable std::uint32_t cache_index = 0;
-  mutable RoundNumber cache_round = 0;
-  boost::intrusive_ptr<const MemberList> member_list;
-  std::vector<ElementState> states;
-  mutable std::optional<Bounds> bounds;  // The cache of collect_distant_elements.
-};
-using SnapshotPointer = boost::intrusive_ptr<const TileSnapshot>;
-
-struct alignas(64) Tile {
-  [[nodiscard]] std::span<const TileMember> get_members() const { return member_list->members; }
-
+struct TileContent {
   TileKey key;
-  // The last one is used. A step writes its state here, while its object is in the cache, but only
-  // if view_count is above 0.
-  std::vector<ElementState> states;
+  std::vector<ElementState> states;  // The last one is used.
   boost::intrusive_ptr<MemberList> member_list;
-  SnapshotPointer snapshot;  // The latest one.
-  std::uint32_t view_count = 0;
-  bool is_snapshot_current = false;
-
+  RoundNumber change_round = 0;   // The first round with this content.
   RoundNumber removal_round = 0;  // At least that in which a member last became invisible.
   std::uint32_t object_count = 0;
   std::uint32_t first_unused_element = 0;  // A lower bound.
-  // Each of these belongs to the named class, which validates it.
-  std::uint32_t base_layer_number = 0;
-  std::uint32_t near_selector_index = 0;
 };
 
-struct TileLocation {
-  Tile* tile = nullptr;  // Null if the object is invisible.
+struct TilePlacement {
+  TileIndex tile = absent_tile_index;  // Absent if the object is invisible.
   std::uint32_t element = 0;
+};
+
+struct NewTile {
+  TileKey key;
+  std::uint32_t period = 0;  // In which it got its first object.
 };
 
 [[nodiscard]] inline bool has_same_details(const proto::ObjectData& left,

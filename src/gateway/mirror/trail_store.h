@@ -18,7 +18,6 @@ struct TrailRange {
   Epoch epoch{};     // That of a copy of the character that is current at end_time.
 };
 
-// The const methods are thread-safe.
 class TrailStore {
  public:
   using Sample = proto::TrailReply::Sample;
@@ -26,6 +25,10 @@ class TrailStore {
     ShardId shard{};
     proto::ToReplica message;
   };
+
+  // Every worker gets every reply, so each numbers its requests in a range of its own.
+  TrailStore() = default;
+  explicit TrailStore(std::uint64_t worker_index) : last_request_(worker_index << 48U) {}
 
   // Returns whether the replies cover `range`, even if an earlier stay is still being fetched.
   [[nodiscard]] bool has_trail(ObjectId character, const TrailRange& range) const;

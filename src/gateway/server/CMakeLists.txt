@@ -1,1 +1,1 @@
-nimbara_add_library(gateway_server nimbara_core nimbara_gateway_connection nimbara_protocol)
+nimbara_add_library(gateway_server nimbara_core nimbara_gateway_worker nimbara_protocol)

@@ -16,8 +16,8 @@ class Gateway final : public Process {
   Gateway(Environment& environment, GatewayOptions options);
   ~Gateway() override;
 
-  // Returns the number of logged-in players whose active connection ends here. The share of further
-  // threads is that of their latest reports.
+  // Returns the number of logged-in players whose active connection ends here. With several
+  // workers, it is that of their latest reports.
   [[nodiscard]] std::size_t get_session_count() const;
   [[nodiscard]] HealthReport report_health();
 

@@ -5,7 +5,7 @@
 
 namespace nimbara::gateway {
 
-// Add topics only after the first definition. The const methods are thread-safe.
+// Add topics only after the first definition.
 class CityMirror {
  public:
   CityMirror(ShardLinks& links, MirrorObserver& observer)
@@ -14,15 +14,12 @@ class CityMirror {
   // Topics are reference-counted. `likely_shard` is for ObjectLocator::locate_holder.
   void add_topic(const Topic& topic, std::optional<ShardId> likely_shard);
   void remove_topic(const Topic& topic) { router_.remove_topic(topic); }
-  // See TopicRouter for these three.
-  [[nodiscard]] bool is_topic_ready(const Topic& topic) const {
-    return router_.is_topic_ready(topic);
+  // See TopicRouter for both.
+  [[nodiscard]] TopicRoute describe_route(const Topic& topic) const {
+    return router_.describe_route(topic);
   }
-  [[nodiscard]] std::span<const ShardId> get_cell_shards(const Topic& cell) const {
-    return router_.get_cell_shards(cell);
-  }
-  [[nodiscard]] ShardId get_holder_shard(ObjectId holder) const {
-    return router_.get_holder_shard(holder);
+  [[nodiscard]] std::vector<ObjectId> take_rerouted_holders() {
+    return router_.take_rerouted_holders();
   }
 
   // Returns false if the update is ignored.

@@ -20,7 +20,7 @@ struct GatewayTiming {
   Duration resend_check_interval = input_resend_interval * 3 / 5;
 
   static constexpr Duration timer_interval = 20ms;
-  // Between the checks of limits, the advice and the reports of each thread.
+  // Between the checks of limits, the advice and the reports of each worker.
   static constexpr Duration report_interval = 250ms;
 
   static constexpr Duration heartbeat_interval = 100ms;
@@ -31,18 +31,21 @@ struct GatewayTiming {
   // A logout is repeated for this long. By then, the node's input timeout has ended the login.
   static constexpr Duration logout_timeout = 60s;
 
+  // A probe joins a message with inputs after the first interval, or goes alone after the second.
+  static constexpr Duration min_probe_interval = 40ms;
+  static constexpr Duration max_probe_interval = 55ms;
   // A shard that leaves the probes unanswered counts as silent, then as stalled, and is then
   // redialled.
-  static constexpr Duration probe_interval = 40ms;
   static constexpr Duration max_stable_silence = 300ms;
   static constexpr Duration stall_timeout = 1s;
   static constexpr Duration redial_timeout = 2 * stall_timeout;
 
-  // A thread whose latest report is older gets no connections, or makes the gateway unready.
-  static constexpr Duration max_routing_report_age = 2 * report_interval + 5 * timer_interval;
-  static constexpr Duration max_healthy_report_age = 8 * report_interval;
-  // By then no thread still routes by a plan in which a draining one had an area.
-  static constexpr Duration min_thread_drain_duration = 20 * report_interval;
+  // Workers get a new state at least this often. A healthy feed's rounds are more frequent.
+  static constexpr Duration max_publication_interval = 70ms;
+  // A worker that has not polled for this long gets no connections, and then makes the gateway
+  // unready.
+  static constexpr Duration max_accepting_worker_silence = 10 * timer_interval;
+  static constexpr Duration max_healthy_worker_silence = 2s;
 
   // Returns the violated constraint, or an empty string.
   [[nodiscard]] constexpr std::string_view find_error() const {
@@ -61,7 +64,7 @@ struct GatewayTiming {
       return "a login must outlast keep_alive_interval and idle_timeout";
     if (logout_timeout <= game::input_timeout)
       return "logout_timeout must exceed the input timeout";
-    if (2 * (probe_interval + timer_interval) > max_stable_silence ||
+    if (2 * (max_probe_interval + timer_interval) > max_stable_silence ||
         max_stable_silence >= stall_timeout)
       return "max_stable_silence must span two probes, and end before stall_timeout";
     return {};

@@ -17,18 +17,17 @@ constexpr Duration stabilization_delay = 1'500ms;
 // An election, this wait and a switch together take less than 5 s.
 constexpr Duration max_snapshot_wait = 3s;
 
-// No object has either id.
-Topic get_probe(std::uint64_t number) { return {.holder = ObjectId{UINT64_MAX - number % 2}}; }
-
 }  // namespace
 
-void LogMonitor::check_probe(Instant now) {
+void LogMonitor::check_probe(Instant now, Duration own_work) {
   // A busy gateway also has long gaps between updates, but it finds one at each poll.
   if (!std::exchange(has_new_update_, false)) {
     drained_time_ = now;
     if (now - update_time_ > max_update_gap) wait_start_time_ = now;
   }
-  if (is_probe_pending_ && subscription_.is_topic_ready(get_probe(probe_count_))) {
+  // The updates of a replay answer its request before they have caught up.
+  if (is_probe_pending_ && subscription_.get_answered_request() >= probe_request_ &&
+      subscription_.is_synchronized()) {
     is_probe_pending_ = false;
     last_wait_ = now - wait_start_time_;
     if (is_silent() || is_leader_new_) {
@@ -36,22 +35,21 @@ void LogMonitor::check_probe(Instant now) {
     }
     if (is_leader_new_ && has_answer_) resumption_end_time_ = stable_time_;
     answer_time_ = now;
+    round_trip_ = now - probe_time_ - own_work;
     confirmed_time_ = probe_time_;
     has_answer_ = true;
     is_leader_new_ = false;
   }
-  send_probe_if_due(now);
+  start_probe_if_due(now, /*has_message=*/false);
 }
 
-void LogMonitor::send_probe_if_due(Instant now) {
-  if (!is_probe_pending_ &&
-      (now - answer_time_ >= GatewayTiming::probe_interval || confirmed_time_ < requested_time_)) {
-    probe_time_ = now;
-    is_probe_pending_ = true;
-    wait_start_time_ = now;
-    if (probe_count_ > 0) subscription_.remove_topic(get_probe(probe_count_));
-    subscription_.add_topic(get_probe(++probe_count_));
-  }
+void LogMonitor::start_probe_if_due(Instant now, bool has_message) {
+  const bool is_due = has_message ? now - probe_time_ >= GatewayTiming::min_probe_interval
+                                  : now - answer_time_ >= GatewayTiming::max_probe_interval;
+  if (is_probe_pending_ || (!is_due && confirmed_time_ >= requested_time_)) return;
+  probe_time_ = wait_start_time_ = now;
+  is_probe_pending_ = true;
+  probe_request_ = subscription_.request_answer();
 }
 
 void LogMonitor::record_leader_change(Instant now) {
@@ -102,13 +100,8 @@ Duration LogMonitor::get_silence() const {
   return std::max(drained_time_, answer_time_) - answer_time_;
 }
 
-proto::FromGateway::Heartbeat LogMonitor::make_heartbeat(Instant now) const {
-  proto::FromGateway::Heartbeat heartbeat;
-  heartbeat.set_log_silence_ms(get_silence_ms());
-  heartbeat.set_is_log_stable(has_answer_ && !is_leader_new_ && now >= stable_time_ &&
-                              !is_silent());
-  heartbeat.set_is_lagging(is_lagging(now));
-  return heartbeat;
+bool LogMonitor::is_stable(Instant now) const {
+  return has_answer_ && !is_leader_new_ && now >= stable_time_ && !is_silent();
 }
 
 }  // namespace nimbara::gateway

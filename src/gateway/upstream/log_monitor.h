@@ -1,12 +1,12 @@
 // Measures whether a shard answers this gateway. Feed updates alone prove only one direction of the
-// link, so it alternates between two empty topics and times the answers.
+// link, so it sends probes and times their answers. A probe is a request number, usually in a
+// message with inputs, which the feed echoes after everything that the leader has applied.
 #pragma once
 
 #include <algorithm>
 #include <functional>
 
 #include "log_client/feed_subscription.h"
-#include "protocol/client.pb.h"
 
 namespace nimbara::gateway {
 
@@ -21,15 +21,18 @@ class LogMonitor {
         answer_time_(now),
         confirmed_time_(now) {}
 
-  // Call it in each poll, and at least every 50 ms.
-  void check_probe(Instant now);
+  // Call it in each poll, and at least every 50 ms. `own_work` is as much as this thread's work may
+  // have delayed an answer.
+  void check_probe(Instant now, Duration own_work = {});
   void record_update(Instant now);
   // Sends a probe as soon as possible, unless the confirmed time is `time` or later by then.
   void request_confirmation(Instant time) { requested_time_ = std::max(requested_time_, time); }
-  // The part of check_probe that sends.
-  void send_probe_if_due(Instant now);
+  // Requests an answer from the subscription. With `has_message` that costs no further message.
+  void start_probe_if_due(Instant now, bool has_message);
   // The feed has reported everything that its leader had applied at this time.
   [[nodiscard]] Instant get_confirmed_time() const { return confirmed_time_; }
+  // Returns that of the latest answered probe, without this thread's own work.
+  [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
   // The log counts as unstable until some time after the new leader's first answer. The first
   // leader of a link is no change.
   void record_leader_change(Instant now);
@@ -56,7 +59,8 @@ class LogMonitor {
   [[nodiscard]] bool is_only_receiving() const;
   // Returns whether the silence is longer than a leader change takes.
   [[nodiscard]] bool is_stalled() const;
-  [[nodiscard]] proto::FromGateway::Heartbeat make_heartbeat(Instant now) const;
+  // Returns whether the answers have been uninterrupted for some time.
+  [[nodiscard]] bool is_stable(Instant now) const;
 
  private:
   [[nodiscard]] Duration get_silence() const;
@@ -66,11 +70,12 @@ class LogMonitor {
   bool has_answer_ = false;
   bool is_leader_new_ = false;  // It has not answered yet.
   bool is_probe_pending_ = false;
-  std::uint64_t probe_count_ = 0;
+  std::uint64_t probe_request_ = 0;
   Instant update_time_;
   bool has_new_update_ = false;  // Since the previous check_probe.
   Instant wait_start_time_;  // The later of the probe's send time and the end of a gap in the feed.
   Duration last_wait_{};
+  Duration round_trip_{};
   Instant answer_time_;
   Instant probe_time_;
   Instant receipt_time_;

@@ -157,6 +157,14 @@ void ObjectLocator::settle_departures() {
   }
 }
 
+std::vector<ObjectId> ObjectLocator::list_nonexistent_holders() const {
+  std::vector<ObjectId> ids;
+  for (const auto& [id, search] : searches_) {
+    if (search.is_nonexistent) ids.push_back(id);
+  }
+  return ids;
+}
+
 std::vector<ObjectIndex> ObjectLocator::list_departed_roots() const {
   std::vector<ObjectIndex> indexes;
   for (const auto& [id, search] : searches_) {

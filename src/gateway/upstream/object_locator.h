@@ -28,11 +28,9 @@ class ObjectLocator final : public MergedStore::Listener {
   // Sends the LocateRequests that are due.
   void poll(Instant now);
 
-  // Returns whether the shard that created a followed holder has neither it nor its tombstone.
-  [[nodiscard]] bool is_nonexistent(ObjectId holder) const {
-    const auto search = searches_.find(holder);
-    return search != searches_.end() && search->second.is_nonexistent;
-  }
+  // Returns the ascending followed holders of which the shard that created them has neither the
+  // object nor a tombstone.
+  [[nodiscard]] std::vector<ObjectId> list_nonexistent_holders() const;
   // Returns the stored roots that have no source.
   [[nodiscard]] std::vector<ObjectIndex> list_departed_roots() const;
   // Returns the followed holders that have appeared in another shard since the previous call.

@@ -13,21 +13,43 @@ constexpr ShardLinkTimeouts timeouts{.idle_timeout = 10s,
                                      .silence_timeout = GatewayTiming::redial_timeout};
 // Inputs are dropped above this backlog to the leader; they are resent later.
 constexpr std::size_t max_leader_queue_byte_count = std::size_t{4} << 20U;
-constexpr int max_timely_read_step_count = 3;
-constexpr Duration max_read_suspension = 4s;
 
-// Returns when to call it again.
-Instant flush_inputs(ShardFeed& feed, Instant now) {
+void flush_inputs(ShardFeed& feed, Instant now) {
   proto::Inputs& batch = *feed.input_message.mutable_inputs();
-  if (batch.inputs().empty() && batch.moves().empty()) return Instant::max();
-  const Instant send_time = feed.input_schedule.get_send_time(batch, now);
-  if (now < send_time) return send_time;
-  feed.input_schedule.start_send(batch, now);
+  if (!feed.input_schedule.try_start_send(batch, now)) return;
   if (feed.link.get_queued_byte_count() <= max_leader_queue_byte_count) {
+    feed.monitor.start_probe_if_due(now, /*has_message=*/true);
+    batch.set_feed_request(feed.subscription.take_empty_request());
     feed.link.send(feed.input_message);
   }
   batch.Clear();
-  return Instant::max();
+}
+
+FeedStatus describe_feed(const ShardFeed& feed, Instant now) {
+  const LogMonitor& monitor = feed.monitor;
+  const FeedSubscription& subscription = feed.subscription;
+  return {.shard = feed.shard,
+          .is_linked = true,
+          .is_silent = monitor.is_silent(),
+          .is_interrupted = monitor.is_interrupted(),
+          .is_only_receiving = monitor.is_only_receiving(),
+          .is_stalled = monitor.is_stalled(),
+          .is_stable = monitor.is_stable(now),
+          .is_lagging = monitor.is_lagging(now),
+          .is_resuming = monitor.is_resuming(now),
+          .silence_ms = monitor.get_silence_ms(),
+          .confirmed_time = monitor.get_confirmed_time(),
+          .round_trip = monitor.get_round_trip(),
+          .is_synchronized = subscription.is_synchronized(),
+          .index = subscription.get_index(),
+          .world_time_us = subscription.get_world_time_us(),
+          .unanswered_cell_count = subscription.count_unanswered_cells(),
+          .imported_groups = subscription.get_imported_groups(),
+          .term = feed.link.get_leader_term(),
+          .recoveries = feed.link.get_recoveries(),
+          .reset_time = feed.reset_time,
+          .import_warning_end_time = feed.import_warning_end_time,
+          .move_deadlines = feed.input_schedule.get_deadlines()};
 }
 
 }  // namespace
@@ -59,6 +81,7 @@ bool ShardLinks::install_definition(const proto::WorldDefinition& definition) {
     get_feeds().insert(std::move(node));
   }
   pool_.install_layout(definition);
+  shared_layout_ = std::make_shared<proto::WorldDefinition>(get_layout());
   if (definition.tick_hz() > 0) timing_ = {Duration{1s} / definition.tick_hz()};
   return true;
 }
@@ -96,11 +119,6 @@ LogIndex ShardLinks::get_index(ShardId shard) const {
   return entry == checked_indexes_.end() ? LogIndex{} : entry->second;
 }
 
-Term ShardLinks::get_term(ShardId shard) const {
-  const ShardFeed* feed = find_feed(shard);
-  return feed == nullptr ? Term{} : feed->link.get_leader_term();
-}
-
 std::vector<ShardId> ShardLinks::check_links(Instant now) {
   for (auto& [shard, feed] : get_feeds()) {
     if (feed.reference_count > 0) feed.use_time = now;
@@ -114,51 +132,32 @@ std::vector<ShardId> ShardLinks::check_links(Instant now) {
   return idle_shards;
 }
 
-Instant ShardLinks::get_read_time(Instant now) const {
-  Instant time = Instant::max();
-  for (const auto& [shard, feed] : get_feeds())
-    time = std::min(time, feed.input_schedule.get_read_time(now));
-  return time;
+LinkState ShardLinks::make_state(Instant now) const {
+  LinkState state{.time = now, .layout = shared_layout_, .timing = timing_};
+  for (ShardId shard{}; has_shard(shard); shard = get_successor(shard)) {
+    const ShardFeed* feed = find_feed(shard);
+    state.feeds.push_back(feed != nullptr ? describe_feed(*feed, now)
+                                          : FeedStatus{.shard = shard, .index = get_index(shard)});
+    if (feed != nullptr) state.topic_count += feed->subscription.get_topic_count();
+  }
+  return state;
 }
 
-Instant ShardLinks::get_urgent_read_time(Instant now) const {
-  if (get_backlog(now) > max_timely_read_step_count * timing_.step) return Instant::max();
-  Instant time = Instant::max();
-  for (const auto& [shard, feed] : get_feeds())
-    time = std::min(time, feed.input_schedule.get_urgent_read_time(input_read_time_));
-  return std::max(time, next_urgent_read_time_);
-}
-
-// A thread whose reads are this far apart misses the steps anyway. If it still interrupted each
-// round, it would send one frame per backlog of inputs.
-void ShardLinks::record_input_read(Instant time) {
-  const Duration interval = time - std::exchange(input_read_time_, time);
-  late_read_interval_ =
-      interval > max_timely_read_step_count * timing_.step ? interval : Duration{};
-  next_urgent_read_time_ = std::max(next_urgent_read_time_,
-                                    time + std::min(2 * late_read_interval_, max_read_suspension));
-}
-
-Duration ShardLinks::get_backlog(Instant now) const {
-  const Duration wait = now - input_read_time_ + late_read_interval_;
-  return wait > timing_.step ? wait : Duration{};
-}
-
-Instant ShardLinks::send_inputs() {
-  Instant deadline = Instant::max();
-  for (auto& [shard, feed] : get_feeds())
-    deadline = std::min(deadline, flush_inputs(feed, environment_.get_time()));
-  return deadline;
-}
-
-void ShardLinks::flush_subscriptions() {
-  for (auto& [shard, feed] : get_feeds()) feed.subscription.flush_subscriptions();
+void ShardLinks::send_messages(Instant now) {
+  for (auto& [shard, feed] : get_feeds()) {
+    feed.subscription.flush_subscriptions();
+    flush_inputs(feed, now);
+  }
 }
 
 Instant ShardLinks::poll() {
-  flush_subscriptions();
-  const Instant deadline = send_inputs();
-  return std::min(deadline, pool_.poll());
+  Instant deadline = pool_.poll();
+  // The workers add moves without a wake-up.
+  for (const auto& [shard, feed] : get_feeds()) {
+    if (feed.reference_count > 0)
+      deadline = std::min(deadline, feed.input_schedule.get_send_time());
+  }
+  return deadline;
 }
 
 }  // namespace nimbara::gateway

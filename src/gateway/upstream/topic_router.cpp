@@ -36,24 +36,24 @@ void TopicRouter::remove_topic(const Topic& topic) {
 void TopicRouter::route_holder(ObjectId id, ShardId shard) {
   const auto route = holders_.find(id);
   if (route == holders_.end() || route->second.shard == shard) return;
+  rerouted_ids_.push_back(id);
   links_.add_topic(shard, {.holder = id});
   links_.remove_topic(std::exchange(route->second.shard, shard), {.holder = id});
 }
 
-bool TopicRouter::is_topic_ready(const Topic& topic) const {
+TopicRoute TopicRouter::describe_route(const Topic& topic) const {
+  TopicRoute route;
   if (is_holder_topic(topic) || !links_.has_districts()) {
-    return links_.find_feed(get_holder_shard(topic.holder))->subscription.is_topic_ready(topic);
+    route.shards = {get_holder_shard(topic.holder)};
+  } else {
+    const std::vector<ShardId>& shards = cells_.at(topic).shards;
+    route.shards.assign(shards.begin(), shards.end());
   }
-  return std::ranges::all_of(get_cell_shards(topic), [&](ShardId shard) {
-    const ShardFeed& feed = *links_.find_feed(shard);
-    return feed.subscription.is_topic_ready(topic) || feed.monitor.is_stalled();
-  });
-}
-
-std::span<const ShardId> TopicRouter::get_cell_shards(const Topic& cell) const {
-  static constexpr ShardId only_shard{};
-  if (!links_.has_districts()) return {&only_shard, 1};
-  return cells_.at(cell).shards;
+  for (const ShardId shard : route.shards) {
+    if (!links_.find_feed(shard)->subscription.is_topic_ready(topic))
+      route.awaited_shards.push_back(shard);
+  }
+  return route;
 }
 
 ShardId TopicRouter::get_holder_shard(ObjectId holder) const {

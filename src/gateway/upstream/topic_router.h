@@ -6,11 +6,12 @@
 
 #include "core/containers.h"
 #include "gateway/upstream/shard_links.h"
+#include "gateway/upstream/topic_route.h"
 #include "objects/object.h"
 
 namespace nimbara::gateway {
 
-// Topics are reference-counted. The const methods are thread-safe.
+// Topics are reference-counted.
 class TopicRouter {
  public:
   explicit TopicRouter(ShardLinks& links) : links_(links) {}
@@ -21,10 +22,13 @@ class TopicRouter {
   // Does nothing unless has_holder.
   void route_holder(ObjectId id, ShardId shard);
 
-  // Returns whether the store has the topic's objects. A cell doesn't wait for a stalled shard.
-  [[nodiscard]] bool is_topic_ready(const Topic& topic) const;
-  // Returns the shards at which an added cell topic is subscribed, in ascending order.
-  [[nodiscard]] std::span<const ShardId> get_cell_shards(const Topic& cell) const;
+  // Returns the holders that route_holder has moved since the previous call.
+  [[nodiscard]] std::vector<ObjectId> take_rerouted_holders() {
+    return std::exchange(rerouted_ids_, {});
+  }
+
+  // For an added topic.
+  [[nodiscard]] TopicRoute describe_route(const Topic& topic) const;
   // Returns the shard at which an added holder topic is subscribed.
   [[nodiscard]] ShardId get_holder_shard(ObjectId holder) const;
   [[nodiscard]] std::vector<ObjectId> collect_holders(ShardId shard) const;
@@ -48,6 +52,7 @@ class TopicRouter {
   // These are empty in a city with one shard.
   std::map<Topic, CellRoute> cells_;
   HashMap<ObjectId, HolderRoute> holders_;
+  std::vector<ObjectId> rerouted_ids_;
 };
 
 }  // namespace nimbara::gateway

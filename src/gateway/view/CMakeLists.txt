@@ -1,2 +1,2 @@
 nimbara_add_library(gateway_view nimbara_core nimbara_game_transaction nimbara_gateway_mirror
-  nimbara_gateway_upstream nimbara_protocol)
+  nimbara_gateway_proxy nimbara_protocol)

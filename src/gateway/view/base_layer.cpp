@@ -61,7 +61,7 @@ bool can_all_entries_enter(const FrameScope& scope, const TileUpdate& update) {
 
 BaseLayer::~BaseLayer() {
   for (const ViewedTile& viewed : tiles_) {
-    if (viewed.tile != nullptr) table_.release_tile(*viewed.tile);
+    if (viewed.tile != nullptr) TileProxy::release_tile(*viewed.tile);
   }
 }
 
@@ -86,7 +86,7 @@ void BaseLayer::write_updates(const FrameScope& scope, const FramePlan& plan) {
     workspace.tile_numbers.push_back(number);
     prefetch_range(viewed.base->states);
     prefetch_range(viewed.tile->states);
-    __builtin_prefetch(viewed.tile->member_list.get());
+    __builtin_prefetch(viewed.tile->member_list);
     __builtin_prefetch(viewed.tile->snapshot.get());
   }
 
@@ -167,9 +167,9 @@ bool BaseLayer::has_tile(const Tile& tile) const {
 
 void BaseLayer::add_tile(const FrameScope& scope, Tile& tile) {
   if (has_tile(tile)) return;
-  table_.hold_tile(tile);
+  TileProxy::hold_tile(tile);
   if (unused_numbers_.empty()) {
-    if (tiles_.size() == max_view_tile_count) return table_.release_tile(tile);
+    if (tiles_.size() == max_view_tile_count) return TileProxy::release_tile(tile);
     unused_numbers_.push_back(tiles_.size());
     tiles_.emplace_back();
   }
@@ -227,7 +227,7 @@ void BaseLayer::write_update(const FrameScope& scope, std::uint32_t number,
   viewed.base = std::move(update.target);
   viewed.distant_elements = std::move(distant_elements);
   if (is_dropped) {
-    table_.release_tile(*std::exchange(viewed, {}).tile);
+    TileProxy::release_tile(*std::exchange(viewed, {}).tile);
     unused_numbers_.push_back(number);
   } else if (is_near_tile(scope, viewed.tile->key)) {
     near_tiles_.push_back({viewed.tile->key, number, viewed.tile});

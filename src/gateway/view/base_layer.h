@@ -58,7 +58,7 @@ class BaseLayer {
     Tile* tile = nullptr;
   };
 
-  explicit BaseLayer(TileTable& table) : table_(table) {}
+  explicit BaseLayer(TileProxy& table) : table_(table) {}
   ~BaseLayer();
   BaseLayer(const BaseLayer&) = delete;
   BaseLayer& operator=(const BaseLayer&) = delete;
@@ -101,7 +101,7 @@ class BaseLayer {
   void detach_frozen_objects(const FrameScope& scope, std::uint32_t number);
   void settle_loose_objects(const FrameScope& scope);
 
-  TileTable& table_;
+  TileProxy& table_;
   RoundNumber update_round_ = 0;   // The round of the latest write_updates.
   std::vector<ViewedTile> tiles_;  // By tile number.
   std::vector<std::uint32_t> unused_numbers_;

@@ -45,7 +45,7 @@ void ClientView::write_frame(ViewWorkspace& workspace, FramePlan plan, const Obj
   scope.character = workspace.world.get_store().get_index(character);
   scope.period_count = std::clamp(workspace.period - near_period_, 1U, max_period_count);
   if ((plan.has_near_set && plan.ends_period) || plan.is_first_frame)
-    near_period_ = workspace.period;
+    near_period_ = workspace.period - (workspace.world.get_version().is_period_ended ? 0 : 1);
   freeze_outdated_copies(scope);
   ++workspace.frame_number;
   workspace.output.truncate_bytes(0);
@@ -82,7 +82,7 @@ void ClientView::write_frame(ViewWorkspace& workspace, FramePlan plan, const Obj
 }
 
 FrameScope ClientView::make_scope(ViewWorkspace& workspace, const Object& viewer) {
-  MirroredWorld& world = workspace.world;
+  WorldProxy& world = workspace.world;
   viewer_ = world.get_store().get_index(viewer);
   FrameScope scope{.workspace = workspace,
                    .policy = policy_,
@@ -124,9 +124,9 @@ bool ClientView::is_viewpoint_due(const FrameScope& scope, const FramePlan& plan
 }
 
 void ClientView::freeze_outdated_copies(FrameScope& scope) const {
-  const MergedStore& merged = scope.workspace.world.get_mirror().get_merged_store();
-  for (const ObjectIndex index : scope.workspace.departed_roots) {
-    const Object& root = merged.get_store().get_element(index);
+  const OriginTable& merged = scope.workspace.world.get_origins();
+  for (const ObjectIndex index : scope.workspace.world.get_version().departed_roots) {
+    const Object& root = scope.workspace.world.get_store().get_element(index);
     const Vector3 position = to_view_units(root.pose.position);
     const ViewPolicy::Tier& tier =
         (root.layers & proto::LAYER_COARSE) != 0 ? policy_.far : policy_.mid;

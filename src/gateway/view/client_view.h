@@ -12,7 +12,7 @@ namespace nimbara::gateway {
 // In all methods, `viewer` is the character or the one that it spectates.
 class ClientView {
  public:
-  ClientView(MirroredWorld& world, const ViewPolicy& policy, const FeedPositions& positions)
+  ClientView(WorldProxy& world, const ViewPolicy& policy, const FeedPositions& positions)
       : policy_(policy), positions_(positions), base_layer_(world.get_tiles()) {}
 
   [[nodiscard]] std::size_t count_objects() const { return base_layer_.count_objects(); }

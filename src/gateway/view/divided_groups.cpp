@@ -7,22 +7,22 @@ namespace {
 
 // Two copies with different origins may still be shown together if `linked_root` has left the
 // group, and so has every common step.
-bool is_link_divided(const MergedStore& store, const Object& member, const Object& linked_root) {
-  return store.get_origin_key(store.get_store().get_index(linked_root)) !=
-             store.get_origin_key(store.get_store().get_index(member)) &&
+bool is_link_divided(const WorldProxy& world, const Object& member, const Object& linked_root) {
+  return world.get_origins().get_origin_key(world.get_store().get_index(linked_root)) !=
+             world.get_origins().get_origin_key(world.get_store().get_index(member)) &&
          (!linked_root.data->links().empty() || linked_root.tick < member.tick);
 }
 
 }  // namespace
 
-MemberWait find_member_wait(const MirroredWorld& world, const ShardLinks& links,
+MemberWait find_member_wait(const WorldProxy& world, const LinkProxy& links,
                             const Object& character) {
-  const MergedStore& merged = world.get_mirror().get_merged_store();
-  const ObjectStore& store = world.get_store();
+  const OriginTable& merged = world.get_origins();
+  const ObjectTable& store = world.get_store();
   const GroupTable::GroupNumber number =
       world.get_groups().find_group_number(store.get_index(character));
   if (number == GroupTable::no_group ||
-      links.find_feed(world.get_mirror().get_holder_shard(character.id))->monitor.is_stalled()) {
+      links.get_feed(world.get_topics().get_holder_shard(character.id)).is_stalled) {
     return MemberWait::none;
   }
   MemberWait wait = MemberWait::none;
@@ -33,11 +33,11 @@ MemberWait find_member_wait(const MirroredWorld& world, const ShardLinks& links,
     const Object& member = store.get_elements()[index];
     for (const std::uint64_t link : member.data->links()) {
       const Object* other = store.find(ObjectId{link});
-      if (other == nullptr && !world.get_mirror().is_topic_ready({.holder = ObjectId{link}}) &&
+      if (other == nullptr && !world.get_topics().is_topic_ready({.holder = ObjectId{link}}) &&
           merged.get_source(index))
         return MemberWait::holder_topic;
       if (other == nullptr || !merged.may_have_several_origins() ||
-          !is_link_divided(merged, member, *other))
+          !is_link_divided(world, member, *other))
         continue;
       if (merged.get_source(index) || merged.get_source(store.get_index(*other)))
         return MemberWait::holder_topic;
@@ -47,9 +47,9 @@ MemberWait find_member_wait(const MirroredWorld& world, const ShardLinks& links,
   return wait;
 }
 
-std::vector<DividedLink> collect_divided_links(const MirroredWorld& world) {
-  const MergedStore& merged = world.get_mirror().get_merged_store();
-  const ObjectStore& store = world.get_store();
+std::vector<DividedLink> collect_divided_links(const WorldProxy& world) {
+  const OriginTable& merged = world.get_origins();
+  const ObjectTable& store = world.get_store();
   const GroupTable& groups = world.get_groups();
   std::vector<DividedLink> links;
   if (!merged.may_have_several_origins()) return links;
@@ -61,18 +61,18 @@ std::vector<DividedLink> collect_divided_links(const MirroredWorld& world) {
         if (other == nullptr) continue;
         const ObjectIndex other_index = store.get_index(*other);
         if (merged.get_origin_key(other_index) != merged.get_origin_key(index))
-          links.push_back({index, other_index, !is_link_divided(merged, member, *other)});
+          links.push_back({index, other_index, !is_link_divided(world, member, *other)});
       }
     }
   }
   return links;
 }
 
-WithheldObjects select_withheld_objects(const MirroredWorld& world,
-                                        std::span<const DividedLink> links, ObjectIndex viewer,
+WithheldObjects select_withheld_objects(const WorldProxy& world, std::span<const DividedLink> links,
+                                        ObjectIndex viewer,
                                         const std::function<bool(ObjectIndex)>& may_show_root) {
-  const MergedStore& merged = world.get_mirror().get_merged_store();
-  const ObjectStore& store = world.get_store();
+  const OriginTable& merged = world.get_origins();
+  const ObjectTable& store = world.get_store();
   const GroupTable& groups = world.get_groups();
   std::set<ObjectId> frozen_ids;
   std::set<ObjectId> removed_ids;

@@ -5,7 +5,7 @@
 #include <functional>
 #include <vector>
 
-#include "gateway/mirror/mirrored_world.h"
+#include "gateway/proxy/world_proxy.h"
 
 namespace nimbara::gateway {
 
@@ -17,7 +17,7 @@ enum class MemberWait : std::uint8_t {
 
 // Returns what the group of `character` waits for, if a member is missing or has a copy from
 // another feed. Each member must have a holder topic.
-[[nodiscard]] MemberWait find_member_wait(const MirroredWorld& world, const ShardLinks& links,
+[[nodiscard]] MemberWait find_member_wait(const WorldProxy& world, const LinkProxy& links,
                                           const Object& character);
 
 struct DividedLink {
@@ -27,7 +27,7 @@ struct DividedLink {
   bool is_former = false;
 };
 
-[[nodiscard]] std::vector<DividedLink> collect_divided_links(const MirroredWorld& world);
+[[nodiscard]] std::vector<DividedLink> collect_divided_links(const WorldProxy& world);
 
 // The objects of which a frame must show no state. They get no row and no record, and tile updates
 // leave them without a base, so that no viewpoint can make one enter. Both lists are ascending.
@@ -51,7 +51,7 @@ struct WithheldObjects {
 // The part of `viewer` gets a frame in that state only if its shard can't report the other root,
 // which is then removed.
 [[nodiscard]] WithheldObjects select_withheld_objects(
-    const MirroredWorld& world, std::span<const DividedLink> links, ObjectIndex viewer,
+    const WorldProxy& world, std::span<const DividedLink> links, ObjectIndex viewer,
     const std::function<bool(ObjectIndex)>& may_show_root);
 
 }  // namespace nimbara::gateway

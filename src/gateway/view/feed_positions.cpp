@@ -5,9 +5,9 @@
 
 namespace nimbara::gateway {
 
-FeedPositions::FeedPositions(ShardLinks& links, const CityMirror& mirror,
+FeedPositions::FeedPositions(LinkProxy& links, const WorldProxy& world,
                              const proto::ToGateway::Activate& activation, Instant now)
-    : links_(links), mirror_(mirror), start_time_(now) {
+    : links_(links), world_(world), start_time_(now) {
   client_positions_[ShardId{}].index = LogIndex{activation.minimum_index()};
   for (const proto::ShardPosition& position : activation.positions()) {
     if (position.shard() >= max_shard_count) continue;
@@ -20,7 +20,7 @@ FeedPositions::FeedPositions(ShardLinks& links, const CityMirror& mirror,
   }
   // The feed omits records that don't concern this gateway, but an answer has the latest index.
   if (links.has_districts() || !is_reached(ShardId{})) {
-    for (auto& [shard, feed] : links.get_feeds()) feed.monitor.request_confirmation(now);
+    for (const FeedStatus& feed : links.get_feeds()) links.request_confirmation(feed.shard, now);
   }
 }
 
@@ -33,18 +33,17 @@ bool FeedPositions::is_reached(ShardId shard) const {
                                 to_number(position->second.term)));
 }
 
-bool FeedPositions::can_start_view(std::span<const ShardId> shards, Instant now) {
+bool FeedPositions::can_start_view(std::span<const ShardId> shards) {
   const auto is_current_or_stalled = [&](ShardId shard) {
-    return is_current(shard) || links_.find_feed(shard)->monitor.is_stalled();
+    return is_current(shard) || links_.get_feed(shard).is_stalled;
   };
-  return barrier_.check_feeds(links_, shards, now) &&
-         std::ranges::all_of(shards, is_current_or_stalled);
+  return barrier_.check_feeds(links_, shards) && std::ranges::all_of(shards, is_current_or_stalled);
 }
 
 bool FeedPositions::is_any_feed_behind(std::span<const ShardId> shards, Instant now) const {
   return std::ranges::any_of(shards, [&](ShardId shard) {
-    const ShardFeed& feed = *links_.find_feed(shard);
-    return feed.monitor.is_silent() || !is_current(shard) || now < feed.import_warning_end_time;
+    const FeedStatus& feed = links_.get_feed(shard);
+    return feed.is_silent || !is_current(shard) || now < feed.import_warning_end_time;
   });
 }
 
@@ -53,7 +52,7 @@ bool FeedPositions::has_lost_position(std::span<const ShardId> shards) const {
     const auto position = client_positions_.find(shard);
     if (position == client_positions_.end()) return false;
     const auto [index, term] = position->second;
-    return index > links_.find_feed(shard)->link.find_surviving_index(term).value_or(index);
+    return index > links_.get_feed(shard).find_surviving_index(term).value_or(index);
   });
 }
 
@@ -65,7 +64,7 @@ void FeedPositions::write_positions(std::span<const ShardId> shards, proto::Fram
   frame.set_index(to_number(get_position(ShardId{})));
   write_term(ShardId{}, frame);
   for (const ShardId shard : shards) {
-    if (links_.find_feed(shard)->monitor.is_silent()) frame.set_is_view_stalled(true);
+    if (links_.get_feed(shard).is_silent) frame.set_is_view_stalled(true);
     if (shard == ShardId{}) continue;
     write_term(shard, frame);
     proto::ShardPosition& position = *frame.add_positions();
@@ -85,18 +84,16 @@ void FeedPositions::write_term(ShardId shard, proto::Frame& frame) {
 }
 
 bool FeedPositions::is_current(ShardId shard) const {
-  const ShardFeed* feed = links_.find_feed(shard);
-  return is_reached(shard) && (!links_.has_districts() || feed == nullptr ||
-                               feed->monitor.get_confirmed_time() >= start_time_);
+  return is_reached(shard) &&
+         (!links_.has_districts() || links_.get_feed(shard).confirmed_time >= start_time_);
 }
 
 bool FeedPositions::is_copy_recent(ObjectIndex index) const {
-  const MergedStore& store = mirror_.get_merged_store();
+  const OriginTable& store = world_.get_origins();
   if (const std::optional<ShardId> source = store.get_source(index)) return is_current(*source);
-  const MergedStore::Departure& departure = store.get_departure(index);
-  const ShardFeed* feed = links_.find_feed(departure.destination);
-  return feed != nullptr && is_current(departure.destination) &&
-         feed->lacks_import(departure.source, departure.sequence);
+  const OriginTable::Departure& departure = store.get_departure(index);
+  return is_current(departure.destination) &&
+         links_.get_feed(departure.destination).lacks_import(departure.source, departure.sequence);
 }
 
 LogIndex FeedPositions::get_position(ShardId shard) const {

@@ -10,20 +10,20 @@
 #include <map>
 #include <span>
 
-#include "gateway/upstream/city_mirror.h"
-#include "gateway/upstream/snapshot_barrier.h"
+#include "gateway/proxy/snapshot_barrier.h"
+#include "gateway/proxy/world_proxy.h"
 
 namespace nimbara::gateway {
 
 class FeedPositions {
  public:
-  FeedPositions(ShardLinks& links, const CityMirror& mirror,
+  FeedPositions(LinkProxy& links, const WorldProxy& world,
                 const proto::ToGateway::Activate& activation, Instant now);
 
   [[nodiscard]] bool is_reached(ShardId shard) const;
   // Returns whether each of the linked `shards` is current or stalled, and no object is missing
   // between their feeds. The view's topics must be ready.
-  [[nodiscard]] bool can_start_view(std::span<const ShardId> shards, Instant now);
+  [[nodiscard]] bool can_start_view(std::span<const ShardId> shards);
   // Returns whether the linked `shards` may have objects that the mirror lacks or must not show.
   [[nodiscard]] bool is_any_feed_behind(std::span<const ShardId> shards, Instant now) const;
   // Returns whether a forced recovery of one of the linked `shards` has lost the client's position.
@@ -47,8 +47,8 @@ class FeedPositions {
   [[nodiscard]] LogIndex get_position(ShardId shard) const;
   [[nodiscard]] bool is_current(ShardId shard) const;
 
-  ShardLinks& links_;
-  const CityMirror& mirror_;
+  LinkProxy& links_;
+  const WorldProxy& world_;
   Instant start_time_;
   SnapshotBarrier barrier_;
   // An entry is erased some time after it is reached.

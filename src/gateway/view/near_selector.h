@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "gateway/mirror/tile.h"
+#include "gateway/proxy/tile_proxy.h"
 #include "gateway/view/view_policy.h"
 
 namespace nimbara::gateway {

@@ -87,7 +87,7 @@ void NearWriter::write_removals() {
 }
 
 void NearWriter::write_former_partners() {
-  const MirroredWorld& world = workspace_.world;
+  const WorldProxy& world = workspace_.world;
   if (!world.get_former_links().has_link_after(base_layer_.get_update_round())) return;
   for (const ObjectIndex index : scope_.own_group)
     add_former_partners(world.get_store().get_element(index).id);

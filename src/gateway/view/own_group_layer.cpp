@@ -36,7 +36,7 @@ bool OwnGroupLayer::write_section(const FrameScope& scope, BaseLayer& base_layer
 
 OwnGroupLayer::MemberVector OwnGroupLayer::collect_members(const FrameScope& scope,
                                                            const BaseLayer& base_layer) const {
-  MirroredWorld& world = scope.workspace.world;
+  WorldProxy& world = scope.workspace.world;
   MemberVector members;
   for (const ObjectIndex index : scope.own_group) {
     const Object& object = world.get_store().get_elements()[index];
@@ -47,7 +47,7 @@ OwnGroupLayer::MemberVector OwnGroupLayer::collect_members(const FrameScope& sco
     } else if (tile != nullptr && !scope.withheld.contains(object.id) &&
                (previous != nullptr || scope.can_enter_view(index) ||
                 base_layer.has_object(object.id))) {
-      const ElementState state = world.get_tiles().read_state(index);
+      const ElementState& state = tile->states[element];
       // Unchanged details save three cache misses.
       if (previous != nullptr && previous->state.get_version() == state.get_version()) {
         members.push_back({previous->header, state, previous->details});

@@ -2,7 +2,7 @@
 // tile's snapshots, because they change with most moves and only the near set gets them.
 #pragma once
 
-#include "gateway/mirror/mirrored_world.h"
+#include "gateway/proxy/world_proxy.h"
 #include "protocol/codec/byte_buffer.h"
 
 namespace nimbara::gateway {
@@ -16,7 +16,7 @@ class PostureTable {
     ByteRange bytes;            // Its part of Frame.postures.
   };
 
-  explicit PostureTable(const MirroredWorld& world) : world_(world) {}
+  explicit PostureTable(const WorldProxy& world) : world_(world) {}
 
   // Invalidates all earlier results.
   void begin_round();
@@ -39,7 +39,7 @@ class PostureTable {
 
   void add_entry(const TileMember& member);
 
-  const MirroredWorld& world_;
+  const WorldProxy& world_;
   std::vector<EncodedPosture> latest_postures_;  // By ObjectIndex.
   std::uint64_t last_version_ = 0;
   // The ranges of the present round.

@@ -20,7 +20,7 @@ bool is_empty(const proto::ItemChanges& changes) {
   return changes.upserts().empty() && changes.removals().empty();
 }
 
-bool has_large_contents(const ObjectStore& store, ObjectId holder) {
+bool has_large_contents(const ObjectTable& store, ObjectId holder) {
   std::size_t byte_count = 0;
   for (const ObjectId id : store.get_held_ids(holder)) {
     const proto::ObjectData& data = *store.get(id).data;
@@ -61,7 +61,7 @@ std::vector<Topic> list_inspection_topics(const Object& holder, const Pose& pose
 }
 
 // Returns the last of the member's chain of parents that the gateway has.
-const Object& find_last_parent(const ObjectStore& store, const Object& member) {
+const Object& find_last_parent(const ObjectTable& store, const Object& member) {
   const Object* last = &member;
   HashSet<ObjectId> visited_ids{member.id};
   while (const Object* parent =
@@ -74,8 +74,8 @@ const Object& find_last_parent(const ObjectStore& store, const Object& member) {
 
 // As for an action, a member that its group has taken behind a wall needs the sight of the root
 // too.
-bool can_see_holder(const MirroredWorld& world, const game::Terrain& terrain,
-                    const Object& character, const Object& holder) {
+bool can_see_holder(const WorldProxy& world, const game::Terrain& terrain, const Object& character,
+                    const Object& holder) {
   const auto can_see = [&](const Object& viewer, const Object& target) {
     return !world.get_doors().is_line_obstructed(terrain, viewer.pose, target.pose.position);
   };
@@ -89,10 +89,10 @@ bool can_see_holder(const MirroredWorld& world, const game::Terrain& terrain,
 
 }  // namespace
 
-std::optional<proto::ItemChanges> SentContents::take_changes(const MirroredWorld& world,
+std::optional<proto::ItemChanges> SentContents::take_changes(const WorldProxy& world,
                                                              const Object& holder,
                                                              bool is_throttled) {
-  const std::uint64_t revision = world.get_holder_revision(holder);
+  const std::uint64_t revision = world.get_history(holder).holder_revision;
   const bool has_changed = std::exchange(holder_revision_, revision) != revision;
   if (!has_changed && (is_throttled || unsent_items_.empty())) return std::nullopt;
   proto::ItemChanges changes;
@@ -111,9 +111,9 @@ std::optional<proto::ItemChanges> SentContents::take_changes(const MirroredWorld
   return changes;
 }
 
-void SentContents::write_changed_items(const MirroredWorld& world, ObjectId holder,
+void SentContents::write_changed_items(const WorldProxy& world, ObjectId holder,
                                        std::size_t max_byte_count, proto::ItemChanges& changes) {
-  const ObjectStore& store = world.get_store();
+  const ObjectTable& store = world.get_store();
   const auto known_items = std::exchange(items_, {});
   auto known = known_items.begin();
   const auto write_removal = [&] {
@@ -166,7 +166,7 @@ void PrivateView::start_inspection(const proto::ToGateway::Inspect& request) {
   }
 }
 
-bool PrivateView::resolve_inspected_holder(const ViewSubscription& view, ShardLinks& links,
+bool PrivateView::resolve_inspected_holder(const ViewSubscription& view, LinkProxy& links,
                                            Vector3 position, double interaction_radius_m) {
   if (!inspection_ || inspection_->is_resolved) return true;
   const std::vector<ShardId> nearby_shards =
@@ -174,19 +174,17 @@ bool PrivateView::resolve_inspected_holder(const ViewSubscription& view, ShardLi
                             std::int64_t{district_margin} + to_quanta(interaction_radius_m));
   if (const Object* holder = world_.get_store().find(inspection_->holder)) {
     // The copy from a stalled feed may be outdated, so it grants nothing.
-    const std::optional<ShardId> source =
-        world_.get_mirror().get_merged_store().get_source(world_.get_store().get_index(*holder));
+    const std::optional<ShardId> source = world_.get_source(*holder);
     inspection_->is_resolved =
         to_meters(get_distance(holder->pose.position, position)) > interaction_radius_m ||
-        !source || !links.find_feed(*source)->monitor.is_stalled();
+        !source || !links.get_feed(*source).is_stalled;
   } else if (!view.is_ready() || std::ranges::any_of(view.get_shards(), [&](ShardId shard) {
                return std::ranges::binary_search(nearby_shards, shard) &&
-                      links.find_feed(shard)->monitor.is_stalled();
+                      links.get_feed(shard).is_stalled;
              })) {
     inspection_->barrier = {};
   } else {
-    inspection_->is_resolved =
-        inspection_->barrier.check_feeds(links, view.get_shards(), links.get_time());
+    inspection_->is_resolved = inspection_->barrier.check_feeds(links, view.get_shards());
   }
   return inspection_->is_resolved;
 }
@@ -247,7 +245,7 @@ void PrivateView::write_lent_character(const Object& character, proto::Frame& fr
   sent_action_sequence_ = character.data->input().last_action_sequence();
 }
 
-void PrivateView::write_inspection(const Object& character, const ShardLinks& links,
+void PrivateView::write_inspection(const Object& character, const LinkProxy& links,
                                    bool is_throttled, proto::Frame& frame) {
   if (!inspection_ || !inspection_->is_resolved) return;
   if (!inspection_->is_accessible) {
@@ -270,7 +268,7 @@ void PrivateView::write_inspection(const Object& character, const ShardLinks& li
 }
 
 std::optional<proto::ItemChanges> PrivateView::take_inspection_changes(const Object& character,
-                                                                       const ShardLinks& links,
+                                                                       const LinkProxy& links,
                                                                        bool has_inventory_changed,
                                                                        bool is_throttled) {
   const Object* holder = world_.get_store().find(inspection_->holder);
@@ -302,16 +300,14 @@ std::optional<proto::ItemChanges> PrivateView::take_inspection_changes(const Obj
 // An exchange needs both in one shard, or one of them lent. So if their sources differ, the feed
 // that lacks it has yet to report a departure or a loan.
 bool PrivateView::are_copies_consistent(const Object& character, const Object& holder,
-                                        const ShardLinks& links, Instant time) const {
-  const MergedStore& merged = world_.get_mirror().get_merged_store();
-  const std::array sources{merged.get_source(world_.get_store().get_index(character)),
-                           merged.get_source(world_.get_store().get_index(holder))};
+                                        const LinkProxy& links, Instant time) const {
+  const std::array sources{world_.get_source(character), world_.get_source(holder)};
   if (!sources[0] || !sources[1] || character.is_lent() || holder.is_lent() ||
       !world_.has_private_state(character)) {
     return false;
   }
   return sources[0] == sources[1] || std::ranges::all_of(sources, [&](const auto& source) {
-           return links.find_feed(*source)->monitor.get_confirmed_time() > time;
+           return links.get_feed(*source).confirmed_time > time;
          });
 }
 

@@ -7,8 +7,8 @@
 #include <optional>
 #include <vector>
 
-#include "gateway/mirror/mirrored_world.h"
-#include "gateway/upstream/snapshot_barrier.h"
+#include "gateway/proxy/snapshot_barrier.h"
+#include "gateway/proxy/world_proxy.h"
 #include "gateway/view/subscriptions.h"
 #include "protocol/client.pb.h"
 
@@ -22,7 +22,7 @@ class SentContents {
 
   // Returns as many of the changes since the previous call as fit in a frame, and some of the items
   // that did not fit earlier. Returns nothing if there are none and the revision is unchanged.
-  [[nodiscard]] std::optional<proto::ItemChanges> take_changes(const MirroredWorld& world,
+  [[nodiscard]] std::optional<proto::ItemChanges> take_changes(const WorldProxy& world,
                                                                const Object& holder,
                                                                bool is_throttled);
   [[nodiscard]] bool has_unsent_items() const { return !unsent_items_.empty(); }
@@ -30,7 +30,7 @@ class SentContents {
  private:
   using ItemData = std::shared_ptr<const proto::ObjectData>;
 
-  void write_changed_items(const MirroredWorld& world, ObjectId holder, std::size_t max_byte_count,
+  void write_changed_items(const WorldProxy& world, ObjectId holder, std::size_t max_byte_count,
                            proto::ItemChanges& changes);
   // Compares what write_item sends.
   [[nodiscard]] bool are_items_equal(const proto::ObjectData& first,
@@ -47,8 +47,7 @@ class SentContents {
 
 class PrivateView {
  public:
-  explicit PrivateView(MirroredWorld& world)
-      : world_(world), inspection_topic_(world.get_mirror()) {}
+  explicit PrivateView(WorldProxy& world) : world_(world), inspection_topic_(world.get_topics()) {}
 
   void start_inspection(const proto::ToGateway::Inspect& request);
   [[nodiscard]] bool has_unsent_pose(const Object& character) const {
@@ -59,20 +58,19 @@ class PrivateView {
   }
   // Returns false while the mirror lacks the holder of a new inspection, and `view` may yet bring
   // it within `interaction_radius_m` of `position`. Otherwise call follow_inspection.
-  [[nodiscard]] bool resolve_inspected_holder(const ViewSubscription& view, ShardLinks& links,
+  [[nodiscard]] bool resolve_inspected_holder(const ViewSubscription& view, LinkProxy& links,
                                               Vector3 position, double interaction_radius_m);
   // Subscribes to the inspected holder, and to the doors on the way, while it is accessible. Call
   // it before write_inspection. While `terrain` is null, the contents wait for its level.
   void follow_inspection(const Object& character, double interaction_radius_m,
                          const game::Terrain* terrain);
 
-  // The write methods of different views may run concurrently.
   // Adds the own pose, the results and the private change to `frame`.
   void write_character(const Object& character, bool is_throttled, proto::Frame& frame);
   // For the first frame of a login: the state from before the loan, with an incomplete inventory.
   void write_lent_character(const Object& character, proto::Frame& frame);
   // Call it after write_character.
-  void write_inspection(const Object& character, const ShardLinks& links, bool is_throttled,
+  void write_inspection(const Object& character, const LinkProxy& links, bool is_throttled,
                         proto::Frame& frame);
 
  private:
@@ -92,13 +90,13 @@ class PrivateView {
   };
 
   [[nodiscard]] std::optional<proto::ItemChanges> take_inspection_changes(
-      const Object& character, const ShardLinks& links, bool has_inventory_changed,
+      const Object& character, const LinkProxy& links, bool has_inventory_changed,
       bool is_throttled);
   // Returns whether the copies of both have every exchange between them that either had at `time`.
   [[nodiscard]] bool are_copies_consistent(const Object& character, const Object& holder,
-                                           const ShardLinks& links, Instant time) const;
+                                           const LinkProxy& links, Instant time) const;
 
-  MirroredWorld& world_;
+  WorldProxy& world_;
   std::optional<Tick> sent_tick_;
   std::uint64_t sent_action_sequence_ = 0;
   std::shared_ptr<const proto::ObjectData> sent_data_;

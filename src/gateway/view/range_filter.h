@@ -3,7 +3,7 @@
 
 #include <boost/container/small_vector.hpp>
 
-#include "gateway/mirror/tile.h"
+#include "gateway/proxy/tile_proxy.h"
 
 namespace nimbara::gateway {
 

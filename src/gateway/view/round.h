@@ -8,6 +8,8 @@
 
 namespace nimbara::gateway {
 
+inline constexpr std::size_t max_due_slot_count = 4;  // A round with more is full.
+
 struct Round {
   enum class Type : std::uint8_t {
     complete,
@@ -25,6 +27,9 @@ struct Round {
   // The other types serve few sessions, so the next round repeats their changes.
   [[nodiscard]] bool ends_period() const { return type == Type::complete || type == Type::early; }
 
+  // Makes a complete round also stand for an `earlier` one, which is not run.
+  void absorb_round(const Round& earlier);
+
   Type type = Type::complete;
   Slot slot{};  // The highest slot seen; in a partition round, that of its step.
   // The slots that began since the previous complete round, followed by those of late steps. Each
@@ -40,7 +45,7 @@ struct Round {
 
   // These fields describe a partition round.
   Partition stepped_partition;
-  std::uint64_t step_number = 0;  // RoundScheduler::get_step_count after that step.
+  std::uint64_t step_number = 0;  // RoundProgress::step_count after that step.
 
   // These fields describe a notice round.
   std::vector<ObjectId> party_ids;   // Ascending.

@@ -21,7 +21,6 @@ constexpr int follow_up_end_percent = 70;
 // Each early round encodes its tiles again, so it starts only after this long without a step.
 constexpr Duration early_round_interval = 2ms;
 constexpr int max_early_round_count = 3;
-constexpr std::size_t max_due_slot_count = 4;
 constexpr Duration lagging_round_interval = 150ms;
 // A fraction of a slot. With longer rounds, a lag is taken for the gateway's own.
 constexpr double max_round_share = 0.3;
@@ -128,14 +127,12 @@ Round RoundScheduler::start_round(Instant now) {
   quorum_time_.reset();
   published_slot_ = highest_slot_;
   unsent_slots_.clear();
-  has_dilated_partition_ = false;
   for (auto& [shard, progress] : shards_) {
     progress.has_unsent_step = false;
     progress.first_ignored_slot.reset();
     for (auto& [id, partition] : progress.partitions) {
       partition.unsent_slot.reset();
       partition.is_awaited = false;
-      has_dilated_partition_ |= partition.clock_rate_permille != full_rate_permille;
     }
   }
   return round;
@@ -174,16 +171,19 @@ Round RoundScheduler::start_early_round(Instant now) {
   return round;
 }
 
-std::uint32_t RoundScheduler::get_clock_rate_permille(ShardId shard, Vector3 position,
-                                                      PartitionId last_partition) const {
-  const auto progress = has_dilated_partition_ ? shards_.find(shard) : shards_.end();
-  if (progress == shards_.end()) return full_rate_permille;
-  const proto::PartitionMap::Partition* partition =
-      find_partition(progress->second.map, last_partition);
-  if (partition == nullptr || !from_proto(partition->area()).contains(position, handoff_margin))
-    partition = find_partition(progress->second.map, position);
-  if (partition == nullptr) return full_rate_permille;
-  return progress->second.partitions.at(PartitionId{partition->id()}).clock_rate_permille;
+RoundProgress RoundScheduler::get_progress() const {
+  RoundProgress result{highest_slot_, step_count_, gap_count_, has_unsent_steps()};
+  for (const auto& [shard, progress] : shards_) {
+    if (std::ranges::all_of(progress.partitions, [](const auto& entry) {
+          return entry.second.clock_rate_permille == full_rate_permille;
+        })) {
+      continue;
+    }
+    RoundProgress::ShardClocks& clocks = result.dilated_shards[shard] = {progress.map};
+    for (const auto& [id, partition] : progress.partitions)
+      clocks.rates_permille[id] = partition.clock_rate_permille;
+  }
+  return result;
 }
 
 bool RoundScheduler::overwrites_unsent_step(ShardId shard, const proto::BatchHeader& header) const {

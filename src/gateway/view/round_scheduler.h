@@ -9,6 +9,7 @@
 #include "core/geometry.h"
 #include "core/time.h"
 #include "gateway/view/round.h"
+#include "gateway/view/round_progress.h"
 #include "protocol/peer.pb.h"
 
 namespace nimbara::gateway {
@@ -28,19 +29,18 @@ class RoundScheduler {
   void record_update(ShardId shard, const proto::FeedUpdate& update, Instant now);
   [[nodiscard]] Instant get_deadline() const;
   [[nodiscard]] Round start_round(Instant now);
+  // `now` is when the workers are expected to have sent that round.
   void finish_round(Instant now);
 
   // While a slot's round waits for some partitions, early rounds serve the sessions far from them.
   [[nodiscard]] Instant get_early_deadline() const;
   [[nodiscard]] Round start_early_round(Instant now);
-  // The latest early round has left some of its sessions.
-  void repeat_early_round() { early_.has_work = true; }
   // The steps of a feed that the gateway lags behind start no round. If rounds take the time that
   // it needs, most rounds omit that shard's sessions: their steps coalesce and it catches up.
   void set_lagging(ShardId shard, bool is_lagging) { shards_[shard].is_lagging = is_lagging; }
   // Returns whether every feed lags. All rounds are then rare.
   [[nodiscard]] bool is_coalescing() const;
-  // A thread without spare CPU time sends one round per slot. Late steps and overdue actions then
+  // A gateway without spare CPU time sends one round per slot. Late steps and overdue actions then
   // wait for the next slot's round.
   void set_saturated(bool is_saturated) { is_saturated_ = is_saturated; }
   void remove_shard(ShardId shard) { shards_.erase(shard); }
@@ -48,19 +48,9 @@ class RoundScheduler {
   // Returns whether the next round waits only for more steps of its slot.
   [[nodiscard]] bool has_unsent_steps() const { return !unsent_slots_.empty(); }
   [[nodiscard]] Slot get_slot() const { return highest_slot_; }
-  // Counts the steps that have started or will start a round.
-  [[nodiscard]] std::uint64_t get_step_count() const { return step_count_; }
-  // Increases when a feed has advanced by steps that no round has among its due slots, as by a
-  // snapshot. Objects may then have long been in the range of a view that lacks them.
-  [[nodiscard]] std::uint64_t get_gap_count() const { return gap_count_; }
-  // Returns the clock rate of the partition that has a root at `position`. That is
-  // `last_partition`, which has saved its latest change, unless the root is beyond its handoff
-  // margin.
-  [[nodiscard]] std::uint32_t get_clock_rate_permille(ShardId shard, Vector3 position,
-                                                      PartitionId last_partition) const;
+  [[nodiscard]] RoundProgress get_progress() const;
 
  private:
-  static constexpr std::uint32_t full_rate_permille = 1'000;
   struct PartitionProgress {
     Slot last_slot{};
     std::uint32_t clock_rate_permille = full_rate_permille;
@@ -129,7 +119,6 @@ class RoundScheduler {
   std::uint64_t step_count_ = 0;
   std::uint64_t gap_count_ = 0;
   bool is_saturated_ = false;
-  bool has_dilated_partition_ = false;  // At the latest round.
 };
 
 }  // namespace nimbara::gateway

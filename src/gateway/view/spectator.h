@@ -1,14 +1,14 @@
 // Lets the view of a service character follow another character.
 #pragma once
 
-#include "gateway/mirror/mirrored_world.h"
+#include "gateway/proxy/world_proxy.h"
 #include "gateway/view/subscriptions.h"
 
 namespace nimbara::gateway {
 
 class Spectator {
  public:
-  explicit Spectator(MirroredWorld& world) : world_(world), topic_(world.get_mirror()) {}
+  explicit Spectator(WorldProxy& world) : world_(world), topic_(world.get_topics()) {}
 
   // Returns the character that `character` spectates, once the mirror has it, or else `character`.
   [[nodiscard]] const Object& follow_target(const Object& character);
@@ -18,7 +18,7 @@ class Spectator {
   [[nodiscard]] bool is_target_offline() const;
 
  private:
-  MirroredWorld& world_;
+  WorldProxy& world_;
   std::shared_ptr<const proto::ObjectData> source_;  // The source of target_.
   ObjectId target_{};
   TopicSet topic_;

@@ -42,12 +42,6 @@ void sort_and_deduplicate(std::vector<Value>& values) {
   values.erase(std::unique(values.begin(), values.end()), values.end());
 }
 
-std::size_t count_topics(const ShardLinks& links) {
-  std::size_t count = 0;
-  for (const auto& [shard, feed] : links.get_feeds()) count += feed.subscription.get_topic_count();
-  return count;
-}
-
 }  // namespace
 
 bool TopicSet::replace_topics(std::vector<Topic> topics, std::optional<ShardId> likely_shard) {
@@ -57,8 +51,8 @@ bool TopicSet::replace_topics(std::vector<Topic> topics, std::optional<ShardId> 
   std::vector<Topic> removed_topics;
   std::ranges::set_difference(topics, topics_, std::back_inserter(added_topics));
   std::ranges::set_difference(topics_, topics, std::back_inserter(removed_topics));
-  for (const Topic& topic : added_topics) mirror_.add_topic(topic, likely_shard);
-  for (const Topic& topic : removed_topics) mirror_.remove_topic(topic);
+  for (const Topic& topic : added_topics) proxy_.add_topic(topic, likely_shard);
+  for (const Topic& topic : removed_topics) proxy_.remove_topic(topic);
   topics_ = std::move(topics);
   return true;
 }
@@ -69,7 +63,7 @@ bool TopicSet::has_topic(const Topic& topic) const {
 
 bool TopicSet::is_ready() const {
   return std::ranges::all_of(topics_,
-                             [&](const Topic& topic) { return mirror_.is_topic_ready(topic); });
+                             [&](const Topic& topic) { return proxy_.is_topic_ready(topic); });
 }
 
 void ViewSubscription::follow_character(const Object& character, ShardId shard,
@@ -101,8 +95,7 @@ std::vector<ShardId> ViewSubscription::list_awaited_shards(const Pose& viewer) {
   if (std::exchange(are_cells_answered_, true)) return shards;
   for (const Topic& cell : cells_.get_topics()) {
     const ViewPolicy::Tier& tier = cell.layer == proto::LAYER_FINE ? policy_.mid : policy_.far;
-    for (const ShardId shard : mirror_.get_cell_shards(cell)) {
-      if (links_.find_feed(shard)->subscription.is_topic_ready(cell)) continue;
+    for (const ShardId shard : world_.get_topics().get_route(cell).awaited_shards) {
       are_cells_answered_ = false;
       if (is_cell_within(cell, viewer.position, std::ldexp(tier.entry_radius, view_unit_shift)))
         shards.push_back(shard);
@@ -114,7 +107,7 @@ std::vector<ShardId> ViewSubscription::list_awaited_shards(const Pose& viewer) {
 void ViewSubscription::collect_shards() {
   shards_ = {character_shard_};
   for (const Topic& cell : cells_.get_topics()) {
-    std::ranges::copy(mirror_.get_cell_shards(cell), std::back_inserter(shards_));
+    std::ranges::copy(world_.get_topics().get_route(cell).shards, std::back_inserter(shards_));
   }
   sort_and_deduplicate(shards_);
 }
@@ -124,7 +117,7 @@ void ViewSubscription::collect_shards() {
 void ViewSubscription::follow_group(std::span<const ObjectId> group) {
   std::vector<Topic> topics;
   for (const ObjectId id : group) {
-    if (const Object* member = mirror_.get_store().find(id)) {
+    if (const Object* member = world_.get_store().find(id)) {
       const Topic cell{proto::LAYER_FINE, get_cell(member->pose, fine_cell_shift)};
       if (!cells_.has_topic(cell)) topics.push_back(cell);
     }
@@ -162,12 +155,12 @@ void ViewSubscription::replace_cells(const Pose& center) {
 
 void ViewSubscription::replace_within_limit(TopicSet& set, std::vector<Topic> topics,
                                             bool is_new_view) {
-  const std::size_t previous_count = count_topics(links_);
+  const std::size_t previous_count = world_.get_topics().count_topics();
   std::vector<Topic> previous_topics = set.get_topics();
   if (!set.replace_topics(std::move(topics), character_shard_)) return;
   // New views stop first, so that those which only move still have room.
   const std::size_t limit = is_new_view ? topic_limit_ : topic_limit_ + topic_limit_ / 8;
-  if (count_topics(links_) <= std::max(limit, previous_count)) return;
+  if (world_.get_topics().count_topics() <= std::max(limit, previous_count)) return;
   set.replace_topics(std::move(previous_topics), character_shard_);
   is_refused_ = true;
 }

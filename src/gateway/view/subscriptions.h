@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "gateway/upstream/city_mirror.h"
+#include "gateway/proxy/world_proxy.h"
 #include "gateway/view/view_policy.h"
 
 namespace nimbara::gateway {
@@ -13,33 +13,31 @@ namespace nimbara::gateway {
 // Holds one reference to each of its topics.
 class TopicSet {
  public:
-  explicit TopicSet(CityMirror& mirror) : mirror_(mirror) {}
+  explicit TopicSet(TopicProxy& proxy) : proxy_(proxy) {}
   ~TopicSet() { replace_topics({}); }
   TopicSet(const TopicSet&) = delete;
   TopicSet& operator=(const TopicSet&) = delete;
 
-  // Returns whether the set changed. `likely_shard` is for CityMirror::add_topic.
+  // Returns whether the set changed. `likely_shard` is for TopicProxy::add_topic.
   bool replace_topics(std::vector<Topic> topics, std::optional<ShardId> likely_shard = {});
   [[nodiscard]] const std::vector<Topic>& get_topics() const { return topics_; }
   [[nodiscard]] bool has_topic(const Topic& topic) const;
   [[nodiscard]] bool is_ready() const;
 
  private:
-  CityMirror& mirror_;
+  TopicProxy& proxy_;
   std::vector<Topic> topics_;  // Ascending.
 };
 
 // The cells around a character, and the members of its group outside them.
 class ViewSubscription {
  public:
-  ViewSubscription(CityMirror& mirror, const ShardLinks& links, const ViewPolicy& policy,
-                   std::size_t topic_limit)
-      : mirror_(mirror),
-        links_(links),
+  ViewSubscription(WorldProxy& world, const ViewPolicy& policy, std::size_t topic_limit)
+      : world_(world),
         policy_(policy),
         topic_limit_(topic_limit),
-        cells_(mirror),
-        group_topics_(mirror) {}
+        cells_(world.get_topics()),
+        group_topics_(world.get_topics()) {}
 
   // `shard` has the character.
   void follow_character(const Object& character, ShardId shard, std::span<const ObjectId> group);
@@ -62,8 +60,7 @@ class ViewSubscription {
   // Like TopicSet::replace_topics, unless that takes the gateway beyond its limit.
   void replace_within_limit(TopicSet& set, std::vector<Topic> topics, bool is_new_view);
 
-  CityMirror& mirror_;
-  const ShardLinks& links_;
+  WorldProxy& world_;
   const ViewPolicy& policy_;
   std::size_t topic_limit_;
   bool is_refused_ = false;

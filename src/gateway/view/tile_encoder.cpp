@@ -8,6 +8,7 @@ constexpr unsigned min_eager_view_count = 6;
 }  // namespace
 
 void TileEncoder::begin_round(bool has_few_views) {
+  ++round_count_;
   has_few_views_ = has_few_views;
   buffer_.truncate_bytes(0);
   entries_.clear();
@@ -21,7 +22,7 @@ TileUpdate TileEncoder::plan_update(Tile& tile, const TileSnapshot& base, RowSel
       std::ranges::none_of(tile.states, &ElementState::has_links)) {
     return {&base};
   }
-  const SnapshotPointer& present = TileTable::take_snapshot(tile);
+  const SnapshotPointer& present = TileProxy::take_snapshot(tile);
   if (present == &base) return {present};
   if (!is_shared(tile, base)) return make_update(tile, base, rows);
   TileUpdate& update = open_entry(tile, base).updates[static_cast<std::size_t>(rows)];
@@ -93,15 +94,13 @@ void TileEncoder::encode_removals(const Tile& tile, FilteredSnapshot base,
 }
 
 bool TileEncoder::is_shared(const Tile& tile, const TileSnapshot& base) const {
-  return base.use_count() > (tile.snapshot == &base ? 2U : 1U) ||
-         base.cache_round == world_.get_tiles().get_round_number();
+  return base.use_count() > (tile.snapshot == &base ? 2U : 1U) || base.cache_round == round_count_;
 }
 
 TileEncoder::CacheEntry& TileEncoder::open_entry(Tile& tile, const TileSnapshot& base) {
-  TileTable& tiles = world_.get_tiles();
   // All tiles share the empty snapshot, so it can't be a key.
-  const TileSnapshot& key = &base == empty_snapshot_ ? *TileTable::take_snapshot(tile) : base;
-  if (std::exchange(key.cache_round, tiles.get_round_number()) != tiles.get_round_number()) {
+  const TileSnapshot& key = &base == empty_snapshot_ ? *TileProxy::take_snapshot(tile) : base;
+  if (std::exchange(key.cache_round, round_count_) != round_count_) {
     key.cache_index = entries_.size();
     entries_.emplace_back();
   }
@@ -140,7 +139,7 @@ SnapshotPointer TileEncoder::select_essential_rows(const Tile& tile, const TileS
 
 void TileEncoder::sample_entries(const Tile& tile, const TileSnapshot& base, TileUpdate& update) {
   if (base.member_list == tile.snapshot->member_list) return;
-  const MergedStore& merged = world_.get_mirror().get_merged_store();
+  const OriginTable& merged = world_.get_origins();
   update.first_sample = entry_samples_.size();
   HashSet<std::uint64_t> origin_keys;
   std::optional<std::uint64_t> previous_key;

@@ -6,7 +6,7 @@
 #include <array>
 #include <vector>
 
-#include "gateway/mirror/mirrored_world.h"
+#include "gateway/proxy/world_proxy.h"
 #include "gateway/view/frame_plan.h"
 #include "gateway/view/tile_encoding.h"
 
@@ -58,7 +58,7 @@ class TileEncoder {
     std::optional<std::size_t> first_row_;  // Absent if the rows are not cached.
   };
 
-  explicit TileEncoder(MirroredWorld& world) : world_(world) {}
+  explicit TileEncoder(WorldProxy& world) : world_(world) {}
 
   // Invalidates all earlier results.
   void begin_round(bool has_few_views);
@@ -104,8 +104,9 @@ class TileEncoder {
   [[nodiscard]] NearRow encode_near_row(const Tile& tile, const TileSnapshot& base,
                                         std::uint32_t element);
 
-  MirroredWorld& world_;
+  WorldProxy& world_;
   SnapshotPointer empty_snapshot_ = make_empty_snapshot();
+  std::uint64_t round_count_ = 0;
   bool has_few_views_ = false;
   ByteBuffer buffer_;
   std::vector<CacheEntry> entries_;                       // By TileSnapshot::cache_index.

@@ -1,4 +1,4 @@
-// What the views of one gateway share during a round, and the memory that they use in turn.
+// What the views of one worker share during a round, and the memory that they use in turn.
 #pragma once
 
 #include "gateway/view/divided_groups.h"
@@ -9,32 +9,26 @@
 namespace nimbara::gateway {
 
 struct ViewWorkspace {
-  explicit ViewWorkspace(MirroredWorld& mirrored_world) : world(mirrored_world), encoder(world) {}
+  explicit ViewWorkspace(WorldProxy& mirrored_world) : world(mirrored_world), encoder(world) {}
 
-  // Call it after MirroredWorld::begin_round. A round without `round` sends only first frames.
+  // A round without `round` sends only first frames.
   void begin_round(const std::optional<Round>& round) {
+    const WorldVersion& version = world.get_version();
+    period = version.period;
     const bool is_notice = round && round->type == Round::Type::notice;
     encoder.begin_round(/*has_few_views=*/is_notice);
-    if (round) {
-      period = world.get_tiles().publish_period(round->ends_period());
-      near_selector.begin_round(round->slot, period, /*omits_early_steps=*/is_notice);
-    }
+    if (round) near_selector.begin_round(round->slot, period, /*omits_early_steps=*/is_notice);
     postures.begin_round();
     divided_links = collect_divided_links(world);
-    departed_roots = world.get_mirror().get_locator().list_departed_roots();
-    std::erase_if(departed_roots, [&](ObjectIndex index) {
-      return world.get_tiles().get_location(index).tile == nullptr;
-    });
     group_frame_numbers.resize(world.get_groups().get_number_limit());
   }
 
-  MirroredWorld& world;
+  WorldProxy& world;
   TileEncoder encoder;
   NearSelector near_selector;
   PostureTable postures{world};
   std::uint32_t period = 0;  // The period of the latest changes.
   std::vector<DividedLink> divided_links;
-  std::vector<ObjectIndex> departed_roots;  // Visible, and without a source.
 
   // The number of the frame that is being written.
   std::uint64_t frame_number = 0;

@@ -24,36 +24,51 @@ class FeedPositionsTest : public testing::Test {
       district.add_replica_addresses("log:1");
     }
     EXPECT_TRUE(links_.install_definition(definition));
-    for (std::uint32_t shard = 0; shard < 3; ++shard) links_.open_feed(ShardId{shard});
+    for (std::uint32_t shard = 0; shard < 3; ++shard)
+      links_.open_feed(ShardId{shard}).subscription.resubscribe();
     environment_.now += 1ms;
+    publish_state();
+  }
+
+  void publish_state() {
+    link_proxy_.install_state(std::make_shared<LinkState>(links_.make_state(environment_.now)));
+    world_proxy_.install_version(world_.make_version(/*ends_period=*/false));
   }
 
   // The update answers every request.
   void apply_update(ShardId shard, proto::FeedUpdate update) {
     update.set_request(UINT32_MAX);
     EXPECT_TRUE(world_.apply_update(links_.open_feed(shard), update));
+    publish_state();
   }
 
   void confirm_shard(ShardId shard) {
+    UpstreamBatch batch;
+    link_proxy_.take_messages(batch);
+    for (const auto& [id, messages] : batch.shards)
+      links_.open_feed(id).monitor.request_confirmation(messages.confirmation_time);
     ShardFeed& feed = links_.open_feed(shard);
     feed.monitor.check_probe(environment_.now);
     feed.subscription.flush_subscriptions();
     apply_update(shard, {});
     feed.monitor.check_probe(environment_.now);
+    publish_state();
   }
 
   shard::RecordingEnvironment environment_;
   ShardLinks links_{environment_, {"log:1"}};
   MirroredWorld world_{links_};
+  LinkProxy link_proxy_{environment_};
+  WorldProxy world_proxy_{link_proxy_};
 };
 
 TEST_F(FeedPositionsTest, ViewWaitsOnlyForItsOwnShards) {
-  FeedPositions positions(links_, world_.get_mirror(), {}, environment_.now);
+  FeedPositions positions(link_proxy_, world_proxy_, {}, environment_.now);
   for (const ShardId shard : view_shards) {
-    EXPECT_FALSE(positions.can_start_view(view_shards, environment_.now));
+    EXPECT_FALSE(positions.can_start_view(view_shards));
     confirm_shard(shard);
   }
-  EXPECT_TRUE(positions.can_start_view(view_shards, environment_.now));
+  EXPECT_TRUE(positions.can_start_view(view_shards));
 }
 
 // Another session may add the cell before the flush, and then gets no snapshot of it.
@@ -74,23 +89,23 @@ TEST_F(FeedPositionsTest, ViewHasARootThatWasSealedWhileItsCellHadNoReference) {
 }
 
 TEST_F(FeedPositionsTest, ViewWaitsForProbesThatFollowItsSnapshots) {
-  FeedPositions positions(links_, world_.get_mirror(), {}, environment_.now);
+  FeedPositions positions(link_proxy_, world_proxy_, {}, environment_.now);
   for (const ShardId shard : view_shards) confirm_shard(shard);
   environment_.now += 1ms;
-  EXPECT_FALSE(positions.can_start_view(view_shards, environment_.now));
+  EXPECT_FALSE(positions.can_start_view(view_shards));
   for (const ShardId shard : view_shards) confirm_shard(shard);
-  EXPECT_TRUE(positions.can_start_view(view_shards, environment_.now));
+  EXPECT_TRUE(positions.can_start_view(view_shards));
 }
 
 TEST_F(FeedPositionsTest, ViewWaitsForProbesThatFollowAReset) {
-  FeedPositions positions(links_, world_.get_mirror(), {}, environment_.now);
-  EXPECT_FALSE(positions.can_start_view(view_shards, environment_.now));
+  FeedPositions positions(link_proxy_, world_proxy_, {}, environment_.now);
+  EXPECT_FALSE(positions.can_start_view(view_shards));
   for (const ShardId shard : view_shards) confirm_shard(shard);
   environment_.now += 1ms;
   apply_update(ShardId{0}, parse_text<proto::FeedUpdate>("is_reset: true"));
-  EXPECT_FALSE(positions.can_start_view(view_shards, environment_.now));
+  EXPECT_FALSE(positions.can_start_view(view_shards));
   for (const ShardId shard : view_shards) confirm_shard(shard);
-  EXPECT_TRUE(positions.can_start_view(view_shards, environment_.now));
+  EXPECT_TRUE(positions.can_start_view(view_shards));
 }
 
 }  // namespace

@@ -7,7 +7,10 @@ namespace {
 
 class InputScheduleTest : public testing::Test {
  protected:
-  InputScheduleTest() { schedule.start_send(inputs, origin); }
+  InputScheduleTest() {
+    inputs.set_moves("a move");
+    EXPECT_TRUE(schedule.try_start_send(inputs, origin));
+  }
 
   void add_deadline(Duration offset, Duration step_duration = 50ms) {
     proto::MoveDeadline deadline;
@@ -17,10 +20,13 @@ class InputScheduleTest : public testing::Test {
   }
   // Returns when `inputs` are sent if they arrive at `offset`. Both count from `origin`.
   Duration send_inputs(Duration offset) {
+    proto::Inputs no_inputs;
+    while (schedule.get_send_time() < origin + offset)
+      EXPECT_FALSE(schedule.try_start_send(no_inputs, schedule.get_send_time()));
     inputs.clear_send_time_ns();
-    const Instant send_time = schedule.get_send_time(inputs, origin + offset);
-    EXPECT_EQ(schedule.get_send_time(inputs, send_time), send_time);
-    schedule.start_send(inputs, send_time);
+    if (schedule.try_start_send(inputs, origin + offset)) return offset;
+    const Instant send_time = schedule.get_send_time();
+    EXPECT_TRUE(schedule.try_start_send(inputs, send_time));
     return send_time - origin;
   }
 
@@ -35,21 +41,27 @@ TEST_F(InputScheduleTest, MovesDoNotWaitWithoutAValidDeadline) {
   EXPECT_EQ(send_inputs(7ms), 7ms);
 }
 
-TEST_F(InputScheduleTest, MovesWaitExceptAroundTheDeadline) {
+TEST_F(InputScheduleTest, MovesWaitForThreeTimesBeforeTheDeadline) {
   add_deadline(-50ms);
-  EXPECT_EQ(send_inputs(7ms), 37ms);
-  EXPECT_EQ(send_inputs(39ms), 45ms);
-  for (Duration offset = 47ms; offset <= 51ms; offset += 1ms) {
-    EXPECT_EQ(send_inputs(offset), offset);
-  }
-  EXPECT_EQ(send_inputs(53ms), 86ms);
+  EXPECT_EQ(send_inputs(7ms), 38ms);
+  EXPECT_EQ(send_inputs(39ms), 47ms);
+  EXPECT_EQ(send_inputs(48ms), 50ms);
+  EXPECT_EQ(send_inputs(51ms), 51ms);
+  EXPECT_EQ(send_inputs(53ms), 88ms);
+}
+
+TEST_F(InputScheduleTest, LateWakeUpSendsTheMoves) {
+  add_deadline(0ms);
+  EXPECT_FALSE(schedule.try_start_send(inputs, origin + 39ms));
+  EXPECT_TRUE(schedule.try_start_send(inputs, origin + 49ms));
 }
 
 TEST_F(InputScheduleTest, MovesMeetEveryRecentDeadline) {
   add_deadline(50ms);
   add_deadline(30ms);
-  EXPECT_EQ(send_inputs(7ms), 22ms);
-  EXPECT_EQ(send_inputs(39ms), 45ms);
+  EXPECT_EQ(send_inputs(7ms), 18ms);
+  EXPECT_EQ(send_inputs(28ms), 30ms);
+  EXPECT_EQ(send_inputs(39ms), 47ms);
 }
 
 TEST_F(InputScheduleTest, ReadsAreFewAndOneIsJustBeforeTheDeadline) {
@@ -57,7 +69,7 @@ TEST_F(InputScheduleTest, ReadsAreFewAndOneIsJustBeforeTheDeadline) {
   std::size_t read_count = 0;
   Instant time = origin + 2ms;
   for (; time < origin + 49'700us; ++read_count) {
-    const Instant read_time = schedule.get_read_time(time);
+    const Instant read_time = schedule.get_deadlines().get_read_time(time);
     ASSERT_GT(read_time, time);
     EXPECT_LE(read_time - time, 8ms);
     time = read_time;

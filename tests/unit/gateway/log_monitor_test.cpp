@@ -29,8 +29,8 @@ class LogMonitorTest : public testing::Test {
 
 TEST_F(LogMonitorTest, ReportsLagButNoSilenceBehindOwnBacklog) {
   run_polls(/*update_period=*/1);
-  EXPECT_EQ(monitor_.make_heartbeat(now_).log_silence_ms(), 0U);
-  EXPECT_TRUE(monitor_.make_heartbeat(now_).is_lagging());
+  EXPECT_EQ(monitor_.get_silence_ms(), 0U);
+  EXPECT_TRUE(monitor_.is_lagging(now_));
 }
 
 TEST_F(LogMonitorTest, ReportsLagAndSendsReceiptWhileBacklogDelaysTheNextProbe) {
@@ -43,7 +43,7 @@ TEST_F(LogMonitorTest, ReportsLagAndSendsReceiptWhileBacklogDelaysTheNextProbe) 
 
 TEST_F(LogMonitorTest, ReportsSilenceWhenFeedIsReadAndProbeIsUnanswered) {
   run_polls(/*update_period=*/2);
-  EXPECT_EQ(monitor_.make_heartbeat(now_).log_silence_ms(), 1'000U);
+  EXPECT_EQ(monitor_.get_silence_ms(), 1'000U);
 }
 
 TEST_F(LogMonitorTest, SendsReceiptsOnlyWhileUpdatesArrive) {

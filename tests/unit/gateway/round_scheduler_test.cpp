@@ -56,7 +56,8 @@ TEST_F(RoundSchedulerTest, ClockRateIsThatOfTheLastPartitionWithinItsHandoffMarg
   scheduler_.record_update(shard, update, start);
   std::ignore = scheduler_.start_round(start + 8ms);
   const auto get_rate = [&](double x_m, std::uint32_t last_partition) {
-    return scheduler_.get_clock_rate_permille(shard, {to_quanta(x_m)}, PartitionId{last_partition});
+    return scheduler_.get_progress().get_clock_rate_permille(shard, {to_quanta(x_m)},
+                                                             PartitionId{last_partition});
   };
   EXPECT_EQ(get_rate(10, 1), 100U);
   EXPECT_EQ(get_rate(-10, 2), 1'000U);
@@ -189,7 +190,7 @@ TEST_F(RoundSchedulerTest, PartitionRoundSendsAnOverwrittenStepOnceAndLeavesItsS
   std::ignore = scheduler_.start_round(start + 8ms);
   EXPECT_FALSE(scheduler_.start_partition_round(shard, make_step(1, 102).batch()));
   scheduler_.record_update(shard, make_step(2, 101), start + 60ms);
-  const std::uint64_t step_count = scheduler_.get_step_count();
+  const std::uint64_t step_count = scheduler_.get_progress().step_count;
   scheduler_.record_update(shard, make_step(1, 102), start + 60ms);
 
   const Round round =

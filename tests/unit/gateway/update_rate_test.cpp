@@ -105,35 +105,15 @@ TEST_F(UpdateRateTest, PackedCrowdLeavesTheDownlinkToTheOtherTiers) {
   EXPECT_GE(player.updates.at(npc).size() - initial_count, 15U);
 }
 
-TEST_F(UpdateRateTest, ThreadStartsWhileTheConfiguredShardIsDown) {
-  SimulatedHost& gateway = start_gateway(
-      {.replica_addresses = {"log:3"}, .max_thread_count = 2, .sessions_per_thread = 4},
-      /*is_advertised=*/false);
-  cluster_.run_for(1s);
-  shard_hosts_[2]->kill();
-  for (int index = 0; index < 8; ++index)
-    add_walker(make_pose(index % 2 == 0 ? -2'000 : -900, 0), 0);
-  cluster_.run_for(6s);
-  gateway.get_stage("clients1").pause();
-  cluster_.run_for(10ms);
-  const Instant pause_time = cluster_.get_scheduler().get_time();
-  cluster_.run_for(100ms);
-  EXPECT_EQ(
-      std::ranges::count_if(
-          players_, [&](const Player& player) { return player.last_frame_time < pause_time; }),
-      4);
-}
-
 // Only the eight players in the west move. Their frames need over one CPU, and the others'
 // heartbeats 60% of one.
-TEST_F(UpdateRateTest, BusyThreadSharesItsSessionsWithAnIdleOne) {
+TEST_F(UpdateRateTest, WorkersShareTheSessionsOfOneCrowd) {
   SimulatedHost& gateway = start_gateway(
-      {.replica_addresses = {"log:1"}, .max_thread_count = 2, .sessions_per_thread = 8},
+      {.replica_addresses = {"log:1"}, .worker_count = 2, .min_worker_connection_count = 1},
       /*is_advertised=*/false);
-  for (int index = 0; index < 8; ++index) {
-    add_walker(make_pose(-3'000, index), 0);
+  for (int index = 0; index < 8; ++index) add_walker(make_pose(-3'000, index), 0);
+  for (int index = 0; index < 8; ++index)
     log_in_at("idle" + std::to_string(index), make_pose(-900, index), 0);
-  }
   cluster_.run_for(5s);
   gateway.send_duration = 6'500us;
   cluster_.run_for(20s);

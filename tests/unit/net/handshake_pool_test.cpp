@@ -11,7 +11,6 @@
 #include "net/connection.h"
 #include "net/listener.h"
 #include "net/openssl.h"
-#include "net/player_writer_pool.h"
 #include "net/socket_poller.h"
 #include "tests/support/server_certificate.h"
 #include "tests/support/temporary_directory.h"
@@ -132,9 +131,9 @@ class BlockedHandshakeTest : public HandshakePoolTest, private ConnectionObserve
   }
 
   std::shared_ptr<Connection> make_connection(HandshakePool& pool, SSL_CTX* tls_context) {
-    return make_player_connection(
-        {context_.get_executor(), {}, this, 60s, &open_connection_count_, &writers_}, poller_, pool,
-        tls_context == nullptr ? nullptr : share_context(*tls_context));
+    return make_player_connection({context_.get_executor(), {}, this, 60s, &open_connection_count_},
+                                  poller_, pool,
+                                  tls_context == nullptr ? nullptr : share_context(*tls_context));
   }
 
   void handle_established(ConnectionId /*id*/, const PeerIdentity& /*peer*/) override {
@@ -152,7 +151,6 @@ class BlockedHandshakeTest : public HandshakePoolTest, private ConnectionObserve
   ServerCertificate certificate_ = make_server_certificate(directory_.get_path());
   OpenSslPointer<SSL_CTX> server_context_ = make_server_context(certificate_);
   OpenSslPointer<SSL_CTX> client_context_ = make_client_context(certificate_.chain_file);
-  PlayerWriterPool writers_{/*thread_count=*/0};
   HandshakePool inline_pool_{context_.get_executor(), 0};
   Listener listener_{context_.get_executor(), parse_address("wss://:0")};
   std::size_t open_connection_count_ = 0;

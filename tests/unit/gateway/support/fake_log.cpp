@@ -201,6 +201,7 @@ void FakeLog::start_recovered_term(LogIndex surviving_index) {
 void FakeLog::handle_message(ConnectionId connection, std::string_view bytes) {
   proto::ToReplica message;
   message.ParseFromString(std::string(bytes));
+  ++message_counts[message.type_case()];
   if (message.has_hello()) {
     subscribers_[connection];
     send_status(connection);
@@ -218,6 +219,11 @@ void FakeLog::handle_message(ConnectionId connection, std::string_view bytes) {
     reply.mutable_account_reply()->set_needs_no_slot(true);
     reply.mutable_account_reply()->set_character(to_number(accounts_.at(account)));
     environment_.send(connection, reply.SerializeAsString());
+  }
+  if (message.inputs().feed_request() != 0) {
+    proto::Subscribe subscribe;
+    subscribe.set_request(message.inputs().feed_request());
+    handle_subscribe(connection, subscribe);
   }
   if (sends_move_deadlines && message.inputs().has_send_time_ns()) {
     proto::FromReplica reply;

@@ -77,6 +77,7 @@ class FakeLog final : public Process {
   proto::WorldDefinition definition;
   std::uint64_t tick_lead = 0;  // The lead of each step's tick over its slot.
   bool drops_inputs = false;
+  std::map<proto::ToReplica::TypeCase, std::size_t> message_counts;
   bool sends_move_deadlines = false;
   std::vector<proto::Input> received_inputs;
   std::size_t locate_request_count = 0;

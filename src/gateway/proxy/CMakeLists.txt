@@ -1,0 +1,2 @@
+nimbara_add_library(gateway_proxy nimbara_core nimbara_gateway_mirror nimbara_gateway_upstream
+  nimbara_log_client nimbara_objects nimbara_protocol)

@@ -1,0 +1,1 @@
+nimbara_add_library(gateway_worker nimbara_core nimbara_gateway_connection nimbara_protocol)
