@@ -1,6 +1,7 @@
 // Loans, as docs/internals/districts.md specifies them. A loan has copies of a group's roots, and takes their
 // contents out of the table of objects.
 import { findDifferences, flattenObject } from "./object_state.js";
+import { decodeMessage } from "./schema.js";
 
 export const LENT_FIELDS = [
   ...["unique_key", "links", "quantity", "balance"],
@@ -9,6 +10,11 @@ export const LENT_FIELDS = [
 
 function getPosition({ x, y, z }) {
   return { x, y, z };
+}
+
+// The position can't show a teleport to the lent location, so the borrower counts those.
+function readTeleportCount({ server_state }) {
+  return decodeMessage("ServerState", server_state).loan_teleport_count ?? 0;
 }
 
 export class Loans {
@@ -119,7 +125,8 @@ export class Loans {
       if (!loan || !isReturned) continue;
       for (const copy of loan.roots) {
         const lentRoot = loan.lentRoots.find(({ id }) => id === copy.id);
-        if (findDifferences(getPosition(copy), lentRoot).length > 0)
+        const hasMoved = findDifferences(getPosition(copy), lentRoot).length > 0;
+        if (hasMoved || readTeleportCount(copy) !== readTeleportCount(lentRoot))
           teleports.set(copy.id, getPosition(copy));
       }
     }

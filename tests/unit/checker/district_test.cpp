@@ -210,6 +210,52 @@ class DistrictTest : public testing::Test {
     return batch;
   }
 
+  // The NPC takes a step while it is lent to the traveler.
+  void return_lent_npc(bool is_teleported_to_lent_location, bool is_restored_there) {
+    proto::Record record;
+    record.mutable_activate_rules()->set_version(newest_rules_version);
+    save_record(west, record);
+    const Object npc = authorities_[west].get_store().get(walking_npc_id);
+    const std::uint64_t loan_id = to_number(payment_id);
+    const auto save_transaction = [&](ObjectId actor, proto::Transaction transaction) {
+      proto::Batch batch;
+      *batch.add_fences() = make_fence(west, actor);
+      transaction.set_actor(to_number(actor));
+      *batch.add_transactions() = std::move(transaction);
+      save_batch(west, batch);
+    };
+    proto::Transaction loan;
+    auto& lend = *loan.add_operations()->mutable_lend();
+    lend.set_id(loan_id);
+    lend.set_root(to_number(npc.id));
+    lend.set_borrower(to_number(traveler_id));
+    save_transaction(npc.id, loan);
+    step_npc();
+
+    proto::Transaction use;
+    use.add_loans(loan_id);
+    proto::ServerState state;
+    ASSERT_TRUE(state.ParseFromString(npc.data->server_state()));
+    state.set_loan_teleport_count(is_teleported_to_lent_location ? 1 : 0);
+    auto& update = *use.add_operations()->mutable_update();
+    update.set_object(to_number(npc.id));
+    update.set_server_state(state.SerializeAsString());
+    save_transaction(traveler_id, use);
+
+    proto::Transaction restore;
+    auto& consume = *restore.add_operations()->mutable_consume_message();
+    consume.set_id(loan_id);
+    consume.set_is_refused(true);
+    save_transaction(traveler_id, restore);
+    consume.set_is_refused(false);
+    if (is_restored_there) {
+      auto& move = *restore.add_operations()->mutable_update();
+      move.set_object(to_number(npc.id));
+      *move.mutable_pose() = to_proto(npc.pose);
+    }
+    save_transaction(npc.id, restore);
+  }
+
   void send_payment() {
     proto::Batch batch =
         make_action_batch(game::make_action(payee_id, "remote_pay { amount: 30 }"));
@@ -467,6 +513,21 @@ TEST_F(DistrictTest, DetectsFreedKeyOfLentOwner) {
   save_record(west, record);
 
   EXPECT_THAT(list_violations(check_logs()), Contains(HasSubstr("loses key 'plate'")));
+}
+
+TEST_F(DistrictTest, AcceptsTeleportToLentLocation) {
+  return_lent_npc(/*is_teleported_to_lent_location=*/true, /*is_restored_there=*/true);
+  EXPECT_THAT(list_violations(check_logs()), IsEmpty());
+}
+
+TEST_F(DistrictTest, DetectsLostTeleportToLentLocation) {
+  return_lent_npc(/*is_teleported_to_lent_location=*/true, /*is_restored_there=*/false);
+  EXPECT_THAT(list_violations(check_logs()), Contains(HasSubstr("where its borrower has put it")));
+}
+
+TEST_F(DistrictTest, DetectsRestoreThatRewindsWithoutTeleport) {
+  return_lent_npc(/*is_teleported_to_lent_location=*/false, /*is_restored_there=*/true);
+  EXPECT_THAT(list_violations(check_logs()), Contains(HasSubstr("without a teleport")));
 }
 
 TEST_F(DistrictTest, DetectsCheckpointWithoutOutboxEntry) {

@@ -18,6 +18,16 @@ bool is_same_location(const proto::Pose& first, const proto::Pose& second) {
          read_vector(first.position()) == read_vector(second.position());
 }
 
+// The pose can't show a teleport to the lent location, so the borrower counts those.
+bool is_teleported_in_loan(const proto::Object& lent_copy, const proto::Object& copy) {
+  const auto read_teleport_count = [](const proto::Object& object) {
+    proto::ServerState state;
+    return state.ParseFromString(object.data().server_state()) ? state.loan_teleport_count() : 0;
+  };
+  return !is_same_location(copy.pose(), lent_copy.pose()) ||
+         read_teleport_count(copy) != read_teleport_count(lent_copy);
+}
+
 }  // namespace
 
 using enum Promise;
@@ -164,7 +174,7 @@ void LoanChecker::consume_loan(proto::Message& pending, bool is_refused) {
     if (details.data.has_input()) *data.mutable_input() = details.data.input();
     details.data = std::move(data);
     decode_state_sections(details);
-    if (!is_same_location(copy->pose(), lent_copy.pose())) {
+    if (is_teleported_in_loan(lent_copy, *copy)) {
       restored_poses_[state_.find_present_object(copy->id())] = copy->pose();
     }
   }
