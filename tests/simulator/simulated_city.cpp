@@ -187,6 +187,7 @@ std::vector<std::string> SimulatedCity::drain_and_check(
     std::string text = private_state_audit ? private_state_audit->check_client(client) : "";
     if (!text.empty()) violations.push_back(std::move(text));
   }
+  if (observe_history) observe_history(history);
   std::vector<bench::DumpStream> dumps;
   dumps.reserve(logs_.size());
   for (const LogObserver& log : logs_)

@@ -103,6 +103,7 @@ class SimulatedCity {
   std::deque<Player> players;
   // Without it, the last change must reach each client within 500 ms of the drain.
   std::optional<PrivateStateAudit> private_state_audit;
+  std::function<void(const bench::History&)> observe_history;  // drain_and_check calls it.
   ViewAudit view_audit{world_.definition().view(), logs_};
   SimulatedCluster cluster;  // Last, so that the processes end before their disks.
 };

@@ -4,6 +4,7 @@
 #include "cli/termination_signals.h"
 #include "tools/harness/bench_command.h"
 #include "tools/harness/demo_bots.h"
+#include "tools/remote/check_commands.h"
 #include "tools/remote/rehearsal_commands.h"
 #include "tools/world/demo_scenario.h"
 
@@ -108,25 +109,68 @@ void check_rehearsal(const bench::CheckOptions& options) {
   if (const int exit_code = bench::check_rehearsal(options)) throw CLI::RuntimeError(exit_code);
 }
 
-void add_check_step(CLI::App& app) {
-  auto [parser, options] = add_rehearsal_step(
-      app, "check", "Check histories and dumps, and print the report", check_rehearsal);
-  add_list_option(parser, "--histories", options.history_files, "The bots' files")->required();
+void add_log_options(CLI::App& parser, bench::CheckOptions& options) {
   add_list_option(parser, "--dumps", options.dump_files,
                   "One binary dump per replica, in their order")
       ->required();
   add_list_option(parser, "--timings", options.timing_files, "The servers' timing files")
       ->check(CLI::ExistingFile);
-  parser.add_option("--faults", options.fault_file, "The TOML file of the injected faults");
   parser.add_option("--report", options.report_file, "Write the JSON report to this file");
+}
+
+void add_faults_option(CLI::App& parser, bench::CheckOptions& options) {
+  parser.add_option("--faults", options.fault_file, "The TOML file of the injected faults");
+}
+
+void add_check_step(CLI::App& app) {
+  auto [parser, options] = add_rehearsal_step(
+      app, "check", "Check histories and dumps, and print the report", check_rehearsal);
+  add_list_option(parser, "--histories", options.history_files, "The bots' files")->required();
+  add_log_options(parser, options);
+  add_faults_option(parser, options);
+}
+
+void add_part_options(CLI::App& parser, bench::PartCheckOptions& options) {
+  add_scenario_options(parser, options.evidence.scenario.file, options.evidence.scenario.seed);
+  add_number_option(parser, "--share-count", options.share_count, 1, 1'000, "Load machines");
+  parser
+      .add_option("--exchange-directory", options.exchange_directory,
+                  "Where the parts' messages appear, as RECIPIENT.SENDER.TOPIC")
+      ->required();
+}
+
+void check_rehearsal_shard(const bench::PartCheckOptions& options) {
+  if (const int exit_code = bench::check_rehearsal_shard(options))
+    throw CLI::RuntimeError(exit_code);
+}
+
+void add_part_check_steps(CLI::App& app) {
+  auto [shard_parser, shard] =
+      add_command(app, "check-shard",
+                  "Check one shard's dumps, with the other parts; shard 0 prints the report",
+                  check_rehearsal_shard);
+  add_part_options(shard_parser, shard);
+  shard_parser.add_option("--shard", shard.index, "The shard's number")->required();
+  add_log_options(shard_parser, shard.evidence);
+
+  auto [share_parser, share] = add_command(
+      app, "check-share", "Check one share's history, with the other parts; share 0 has the faults",
+      bench::check_rehearsal_share);
+  add_part_options(share_parser, share);
+  share_parser.add_option("--share-index", share.index, "The share's number")->required();
+  share_parser.add_option("--history", share.evidence.history_files, "The bots' file")
+      ->required()
+      ->expected(1)
+      ->allow_extra_args(false);
+  add_faults_option(share_parser, share.evidence);
 }
 
 void add_rehearse_command(CLI::App& app) {
   CLI::App& parser =
       *app.add_subcommand("rehearse", "Run and check a scenario on several machines, step by step");
   parser.require_subcommand(1);
-  for (const auto add :
-       {add_prepare_step, add_format_step, add_bots_step, add_target_step, add_check_step})
+  for (const auto add : {add_prepare_step, add_format_step, add_bots_step, add_target_step,
+                         add_check_step, add_part_check_steps})
     add(parser);
 }
 

@@ -261,13 +261,13 @@ struct HarnessRecord {
   std::vector<OverloadRecord> overloads;
   // By shard: the answer to a StatusRequest with includes_objects after the drain, or an empty one.
   std::vector<proto::Status> final_reads;
-  // Bounds the difference of two clients' aligned clocks. A history file omits it.
-  Duration client_clock_error{};
 };
 
 struct History {
   HarnessRecord harness;
   std::vector<ClientHistory> clients;  // One per player, across all its logins.
+  // Bounds the difference of two clients' aligned clocks. A history file omits it.
+  Duration client_clock_error{};
 };
 
 // These throw std::runtime_error, naming the file and the cause. A bot process on another machine
@@ -276,5 +276,7 @@ struct History {
 void save_history(const History& history, const std::filesystem::path& path);
 [[nodiscard]] History load_history(const std::filesystem::path& path);
 void append_remote_clients(History& history, History remote);
+// Throws std::runtime_error unless `history` has exactly one client for each of `characters`.
+void check_each_character_recorded(const History& history, const std::vector<ObjectId>& characters);
 
 }  // namespace nimbara::bench

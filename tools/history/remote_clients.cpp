@@ -1,4 +1,6 @@
-// Converts the times of clients that ran on another machine.
+// Gathers the clients that ran on other machines.
+#include <fmt/core.h>
+
 #include <stdexcept>
 
 #include "tools/history/history.h"
@@ -68,6 +70,17 @@ void append_remote_clients(History& history, History remote) {
   for (ClientHistory& client : remote.clients) {
     shift_times(client, offset);
     history.clients.push_back(std::move(client));
+  }
+}
+
+void check_each_character_recorded(const History& history,
+                                   const std::vector<ObjectId>& characters) {
+  HashMap<ObjectId, int> counts;
+  for (const ClientHistory& client : history.clients) ++counts[client.character];
+  for (const ObjectId character : characters) {
+    if (counts[character] == 1) continue;
+    throw std::runtime_error(fmt::format("character {} is in {} of the histories, expected 1",
+                                         to_number(character), counts[character]));
   }
 }
 

@@ -59,6 +59,8 @@ class ViewLogReader {
 
   // Returns nothing at the end. Throws std::runtime_error if the log is malformed.
   [[nodiscard]] std::optional<ViewEvent> read_event();
+  // Returns the latest state of each object that has occurred.
+  [[nodiscard]] const std::vector<ObservedState>& get_states() const { return states_; }
 
  private:
   std::uint64_t read_number();

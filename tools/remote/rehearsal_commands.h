@@ -1,5 +1,5 @@
-// The steps of `nimbara rehearse`: a benchmark on machines that the operator controls. Each throws
-// std::runtime_error that names the cause.
+// The steps of `nimbara rehearse` that run a benchmark on machines that the operator controls. Each
+// throws std::runtime_error that names the cause.
 #pragma once
 
 #include <cstdint>
@@ -9,14 +9,9 @@
 #include <vector>
 
 #include "tools/remote/bot_run.h"
+#include "tools/remote/rehearsal_scenario.h"
 
 namespace nimbara::bench {
-
-// Every step of one rehearsal needs the same scenario and seed.
-struct ScenarioSource {
-  std::filesystem::path file;
-  std::optional<std::uint64_t> seed;  // Replaces the scenario's seed.
-};
 
 struct PrepareOptions {
   ScenarioSource scenario;
@@ -56,17 +51,5 @@ struct TargetOptions {
 
 // Returns the names of the processes that a fault of the scenario would target now.
 [[nodiscard]] std::vector<std::string> find_fault_targets(const TargetOptions& options);
-
-struct CheckOptions {
-  ScenarioSource scenario;
-  std::vector<std::filesystem::path> history_files;  // The first supplies the reference clock.
-  std::vector<std::filesystem::path> dump_files;
-  std::filesystem::path fault_file;   // Empty for no faults.
-  std::filesystem::path report_file;  // Empty for none.
-  std::vector<std::filesystem::path> timing_files;
-};
-
-// Prints the report, and returns the exit code: 0 only for the verdict "pass".
-[[nodiscard]] int check_rehearsal(const CheckOptions& options);
 
 }  // namespace nimbara::bench

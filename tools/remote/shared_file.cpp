@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "core/time.h"
-#include "net/files.h"
 #include "tools/harness/interruption.h"
 
 namespace nimbara::bench {
@@ -23,7 +22,11 @@ std::string wait_for_file(const std::filesystem::path& path) {
     throw_if_interrupted();
     std::this_thread::sleep_for(20ms);
   }
-  return net::read_file(path);
+  std::string contents(std::filesystem::file_size(path), '\0');
+  if (!std::ifstream(path, std::ios::binary).read(contents.data(), std::ssize(contents))) {
+    throw std::system_error(errno, std::generic_category(), "cannot read " + path.string());
+  }
+  return contents;
 }
 
 }  // namespace nimbara::bench

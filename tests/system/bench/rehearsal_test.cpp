@@ -14,6 +14,7 @@
 #include "tests/system/bench/smoke_report.h"
 #include "tools/harness/cluster_monitor.h"
 #include "tools/remote/bot_run.h"
+#include "tools/remote/check_commands.h"
 #include "tools/remote/clock_alignment.h"
 #include "tools/remote/fault_file.h"
 #include "tools/remote/position_exchange.h"
@@ -252,7 +253,7 @@ TEST(RehearsalTest, ChecksSmokeScenarioWithTwoSharesAndExternalFaults) {
                        .fault_file = root / "faults.toml",
                        .report_file = root / "report.json"};
   EXPECT_THAT([&] { std::ignore = check_rehearsal(options); },
-              throws_error_containing("shoppers-1 is in 0 of the histories"));
+              throws_error_containing(" is in 0 of the histories"));
   options.history_files.push_back(root / "share-1");
   const int exit_code = check_rehearsal(options);
   const nlohmann::json report = nlohmann::json::parse(std::ifstream(options.report_file));

@@ -9,6 +9,7 @@
 #include "protocol/codec/conversions.h"
 #include "protocol/codec/partition_map.h"
 #include "protocol/codec/rules_version.h"
+#include "tests/support/check_in_parts.h"
 #include "tests/support/world_definition.h"
 #include "tests/unit/checker/example_run.h"
 #include "tests/unit/game/action_builders.h"
@@ -294,12 +295,15 @@ class DistrictTest : public testing::Test {
     return dumps;
   }
 
-  [[nodiscard]] Report check_logs() const { return check_safety(history_, make_dumps(), true); }
+  [[nodiscard]] Report check_logs() const {
+    check_both_ways({}, history_, [this] { return make_dumps(); });
+    return check_safety(history_, make_dumps(), true);
+  }
   [[nodiscard]] std::vector<int> find_violations() const {
     return list_violated_promises(check_logs());
   }
   [[nodiscard]] std::vector<int> find_timed_violations() const {
-    return list_violated_promises(check_run({}, history_, make_dumps()));
+    return list_violated_promises(check_both_ways({}, history_, [this] { return make_dumps(); }));
   }
 
   History history_;
@@ -325,7 +329,9 @@ TEST_F(DistrictTest, AcceptsPaymentAndRoundTripWithRepeatedImports) {
   save_checkpoint(west);
   save_checkpoint(east);
   EXPECT_THAT(list_violations(check_logs()), IsEmpty());
-  EXPECT_EQ(check_run({}, history_, make_dumps()).metrics.at("district_crossing_count"), 2);
+  EXPECT_EQ(check_both_ways({}, history_, [this] { return make_dumps(); })
+                .metrics.at("district_crossing_count"),
+            2);
 }
 
 TEST_F(DistrictTest, OrdersImportAfterSealDespiteClockOffset) {
@@ -414,8 +420,9 @@ class DoubleTeleportTest : public DistrictTest {
          .is_sampled = true,
          .connection_events = {{ConnectionEventType::logged_in, history_.harness.load_start_time}},
          .view_chunks = std::move(view).take_chunks()});
-    return testing::Value(list_violations(check_run({}, history_, make_dumps())),
-                          Contains(HasSubstr("object 6 left the view")));
+    return testing::Value(
+        list_violations(check_both_ways({}, history_, [this] { return make_dumps(); })),
+        Contains(HasSubstr("object 6 left the view")));
   }
 };
 

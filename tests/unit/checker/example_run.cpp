@@ -8,6 +8,7 @@
 #include "protocol/codec/conversions.h"
 #include "protocol/codec/partition_map.h"
 #include "tests/support/all_objects.h"
+#include "tests/support/check_in_parts.h"
 #include "tests/support/world_definition.h"
 #include "tools/history/client_recorder.h"
 
@@ -342,7 +343,9 @@ std::vector<DumpStream> ExampleRun::make_dumps() const {
   return {make_dump_stream(log), make_dump_stream(log), make_dump_stream(log)};
 }
 
-Report ExampleRun::check_all() const { return check_run(scenario, history, make_dumps()); }
+Report ExampleRun::check_all() const {
+  return check_both_ways(scenario, history, [this] { return make_dumps(); });
+}
 
 std::vector<int> list_violated_promises(const Report& report) {
   std::vector<int> numbers;

@@ -44,6 +44,7 @@ struct ExampleRun {
 
   // Each of three replicas has `log`.
   [[nodiscard]] std::vector<DumpStream> make_dumps() const;
+  // Also expects the same report from the distributed check.
   [[nodiscard]] Report check_all() const;
 };
 

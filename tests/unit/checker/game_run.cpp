@@ -2,6 +2,7 @@
 
 #include "game/space/obstacle_map.h"
 #include "protocol/codec/partition_map.h"
+#include "tests/support/check_in_parts.h"
 #include "tests/support/world_definition.h"
 #include "tests/unit/game/action_builders.h"
 #include "tools/world/generated_level.h"
@@ -211,7 +212,7 @@ std::vector<std::string> GameRun::list_safety_violations() const {
 }
 
 std::vector<std::string> GameRun::list_timed_violations() const {
-  return list_violations(check_run({}, history, make_dumps()));
+  return list_violations(check_both_ways({}, history, [this] { return make_dumps(); }));
 }
 
 }  // namespace nimbara::bench

@@ -85,7 +85,7 @@ TEST_F(LagRuleTest, RequiresReferenceCountsAndObserverSamples) {
 }
 
 TEST_F(LagRuleTest, AddsClockErrorToObserverLatency) {
-  run_.history.harness.client_clock_error = 6ms;
+  run_.history.client_clock_error = 6ms;
   EXPECT_THAT(list_failures(), ElementsAre("observer_latency_p99_ms"));
 }
 

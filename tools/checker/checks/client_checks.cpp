@@ -60,12 +60,12 @@ class ClientChecker {
     }
   }
 
+  void check_own_updates() {
+    std::optional<VersionCursor> cursor;
+    for (const OwnUpdate& update : client_.own_updates) check_state(update.state, cursor);
+  }
+
   void check_view_updates() {
-    if (!client_.is_sampled) {
-      std::optional<VersionCursor> cursor;
-      for (const OwnUpdate& update : client_.own_updates) check_state(update.state, cursor);
-      return;
-    }
     findings_.add_coverage(Coverage::sampled_view, client_.view_update_count > 0);
     FrameCheck frame_check(client_.character, findings_);
     ViewLogReader reader(client_.view_chunks);
@@ -445,18 +445,25 @@ void check_client(const ClientHistory& client, const Timeline& timeline, bool is
   ClientChecker checker(client, timeline, findings);
   checker.check_tick_order();
   checker.check_login_epochs();
-  checker.check_view_updates();
+  if (!client.is_sampled) checker.check_own_updates();
   checker.check_results();
   checker.check_private_updates();
   if (is_drained) checker.check_drained_state();
 }
 
-void check_shared_outcomes(const History& history, const Timeline& timeline, Findings& findings) {
+void check_view_log(const ClientHistory& client, const Timeline& timeline, Findings& findings) {
+  if (client.is_sampled) ClientChecker(client, timeline, findings).check_view_updates();
+}
+
+void check_shared_outcomes(const History& history, const Timeline& timeline,
+                           const CheckScope& scope, Findings& findings) {
   std::map<ObjectId, ClientList> clients_by_character;
   for (const ClientHistory& client : history.clients)
     clients_by_character[client.character].push_back(&client);
-  for (const auto& [id, clients] : clients_by_character)
-    check_saved_inputs(clients, timeline, findings);
+  for (const auto& [id, clients] : clients_by_character) {
+    if (scope.has_object(id)) check_saved_inputs(clients, timeline, findings);
+  }
+  if (!scope.has_city()) return;
   check_transfer_order(history, timeline, findings);
   check_races(history, timeline, findings);
 }

@@ -1,6 +1,7 @@
 // Compares what clients received with the replay. These checks hold under any timing.
 #pragma once
 
+#include "tools/checker/evidence/check_scope.h"
 #include "tools/checker/evidence/findings.h"
 #include "tools/checker/evidence/timeline.h"
 #include "tools/history/history.h"
@@ -10,10 +11,13 @@ namespace nimbara::bench {
 // If `is_drained`, every input must have a result and the last private state must be current.
 void check_client(const ClientHistory& client, const Timeline& timeline, bool is_drained,
                   Findings& findings);
+// Checks a sampled client's states, which check_client omits.
+void check_view_log(const ClientHistory& client, const Timeline& timeline, Findings& findings);
 
 // The origin of each saved input, the real-time order of each item's transfers, the outcome of
 // races, and the final read.
-void check_shared_outcomes(const History& history, const Timeline& timeline, Findings& findings);
+void check_shared_outcomes(const History& history, const Timeline& timeline,
+                           const CheckScope& scope, Findings& findings);
 
 // Returns each action's first result by sequence.
 [[nodiscard]] HashMap<std::uint64_t, ReceivedResult> index_results(const ClientHistory& client);

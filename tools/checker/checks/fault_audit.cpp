@@ -72,8 +72,10 @@ void measure_recovery(const RunContext& context, const FaultSpan& span,
   const Timeline& timeline = context.timeline;
   const Instant kill_time = get_kill_time(span);
   std::map<SessionId, Period> silences;
-  for (const SessionId session : span.sessions)
-    silences[session] = find_longest_silence(timeline, span, session);
+  for (const SessionId session : span.sessions) {
+    if (context.scope.has_shard(get_session_shard(session)))
+      silences[session] = find_longest_silence(timeline, span, session);
+  }
   std::size_t owned_count = 0;
   std::size_t late_count = 0;
   double recovery_ms = 0;
@@ -223,7 +225,7 @@ void check_outage(const RunContext& context, const ClientHistory& client, const 
 void check_outages(const RunContext& context, ShardId shard) {
   for (const Period& outage : find_majority_outages(context, shard)) {
     for (const ClientFacts& client : context.clients) {
-      if (client.character != no_object &&
+      if (client.character != no_object && context.scope.has_object(client.history->character) &&
           context.timeline.objects[client.character].list_shards(outage) == std::vector{shard}) {
         check_outage(context, *client.history, outage);
       }
@@ -332,6 +334,7 @@ std::vector<FaultMeasurements> audit_faults(const RunContext& context, SampleSet
   for (std::uint32_t shard = 0; shard < context.timeline.get_shard_count(); ++shard) {
     check_outages(context, ShardId{shard});
   }
+  if (!context.scope.has_city()) return results;
   check_group_transits(context);
   count_false_takeovers(context, samples);
   for (const Instant time : context.timeline.leader_change_times) {

@@ -190,7 +190,9 @@ class InputAuditor {
     observable_inputs_.push_back(
         {timeline_.find_round(is_saved ? input.batch : timeline_.find_batch(input.scheduled_time)),
          is_saved ? timeline_.batches[input.batch].tick : Tick{UINT64_MAX}, input.scheduled_time,
-         input.target, sample});
+         std::min(context_.find_fault_time(client_.character, input.scheduled_time),
+                  context_.find_fault_time(input.target, input.scheduled_time)),
+         sample.category, sample.is_near_handoff, sample.is_cross_owner});
     return sample;
   }
 

@@ -19,9 +19,7 @@ RequiredView::RequiredView(const Timeline& timeline, const ProximityIndex& proxi
                            ObjectNumber observer, std::size_t first_round, std::size_t end_round)
     : contract_(timeline.definition.view()) {
   const std::size_t block = first_round / rounds_per_block;
-  candidates_ = proximity_index.find_candidates(
-      observer, block,
-      std::max({contract_.near_radius_m(), contract_.mid_radius_m(), contract_.far_radius_m()}));
+  candidates_ = proximity_index.find_candidates(observer, block, get_max_view_radius_m(contract_));
   VersionCursor own(timeline, observer, timeline.rounds[first_round - 1].last_batch);
   for (std::size_t number = first_round; number < end_round; ++number) {
     const auto& [last_batch, time] = timeline.rounds[number];

@@ -200,12 +200,13 @@ bool FaultSpan::is_crash() const {
 }
 
 RunContext::RunContext(const History& history, const Timeline& timeline,
-                       std::size_t shard_replica_count, Findings& findings)
+                       std::size_t shard_replica_count, Findings& findings, CheckScope scope)
     : history(history),
       harness(history.harness),
       timeline(timeline),
       shard_replica_count(shard_replica_count),
       findings(findings),
+      scope(std::move(scope)),
       load{harness.load_start_time, harness.load_end_time},
       is_batch_overloaded(timeline.batches.size()) {
   for (const ClientHistory& client : history.clients) {
@@ -274,6 +275,17 @@ bool RunContext::is_affected(ObjectNumber object, const Period& period) const {
            return span.window.overlaps(period) && span.is_fault_window &&
                   span.is_object_affected[object];
          });
+}
+
+Instant RunContext::find_fault_time(ObjectNumber object, Instant start_time) const {
+  Instant time = Instant::max();
+  for (const FaultSpan& span : faults) {
+    if (object != no_object && span.is_fault_window && span.window.end >= start_time &&
+        span.is_object_affected[object]) {
+      time = std::min(time, span.window.start);
+    }
+  }
+  return time;
 }
 
 Instant RunContext::skip_fault_windows(Instant time,

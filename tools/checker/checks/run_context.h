@@ -2,6 +2,7 @@
 #pragma once
 
 #include "tools/checker/checks/client_facts.h"
+#include "tools/checker/evidence/check_scope.h"
 #include "tools/checker/evidence/findings.h"
 #include "tools/checker/evidence/timeline.h"
 #include "tools/history/history.h"
@@ -44,7 +45,7 @@ struct Dependencies {
 
 struct RunContext {
   RunContext(const History& history, const Timeline& timeline, std::size_t shard_replica_count,
-             Findings& findings);
+             Findings& findings, CheckScope scope = {});
 
   // Returns seconds since the start of the load.
   [[nodiscard]] double get_run_time_s(Instant time) const;
@@ -62,6 +63,9 @@ struct RunContext {
   // Returns whether, in a fault window that overlaps `period`, the object used a faulted process as
   // its owner, gateway or log leader. False for no_object.
   [[nodiscard]] bool is_affected(ObjectNumber object, const Period& period) const;
+  // Returns the earliest end of a period from `start_time` for which is_affected, or
+  // Instant::max().
+  [[nodiscard]] Instant find_fault_time(ObjectNumber object, Instant start_time) const;
   // Returns the end of the contiguous fault windows that affect one of `objects` from `time` on, or
   // `time` if there is none.
   [[nodiscard]] Instant skip_fault_windows(Instant time,
@@ -74,6 +78,7 @@ struct RunContext {
   const Timeline& timeline;
   std::size_t shard_replica_count;
   Findings& findings;
+  CheckScope scope;
   Period load;
   std::vector<FaultSpan> faults;                    // Without the skipped ones.
   std::vector<const FaultSpan*> multiple_failures;  // In the order of their starts.

@@ -60,6 +60,7 @@ enum class Series : std::uint8_t {
   writing_nodes,
   group_sizes,
   online_players,  // One per player and second.
+  moving_objects,  // One per object that moves in the middle of the load.
   count,
 };
 

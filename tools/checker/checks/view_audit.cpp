@@ -253,13 +253,14 @@ class ViewAuditor {
       const Receipt* receipt = actor.receipts.find_update(input.tick);
       const Instant time = receipt == nullptr ? Instant::max() : receipt->time;
       const Period period = get_excusable_period(input.scheduled_time, time);
-      Sample sample = input.sample;
-      sample.duration_s = static_cast<float>(to_seconds(period.get_duration()));
-      sample.value = static_cast<float>(get_latency_ms(input.scheduled_time, time));
+      Sample sample =
+          make_sample(context_, period, get_latency_ms(input.scheduled_time, time), actor.number);
       sample.observer = observer_.character;
-      sample.is_steady = !context_.is_affected(actor.number, period) &&
-                         !context_.is_affected(input.target, period) &&
-                         !context_.is_affected(observer_.character, period);
+      sample.category = input.category;
+      sample.is_steady =
+          period.end < input.fault_time && !context_.is_affected(observer_.character, period);
+      sample.is_near_handoff = input.is_near_handoff;
+      sample.is_cross_owner = input.is_cross_owner;
       samples_.add_sample(Series::observer_latency, sample);
     }
   }

@@ -121,6 +121,14 @@ void collect_group_sizes(const RunContext& context, ObjectNumber number, SampleS
   }
 }
 
+void collect_moving_object(const RunContext& context, ObjectNumber number, SampleSet& samples) {
+  const Instant time = context.load.start + context.load.get_duration() / 2;
+  const VersionCursor version(context.timeline, number, context.timeline.find_batch(time));
+  if (!version.is_moving()) return;
+  samples.add_sample(Series::moving_objects, make_sample(context, {time, time}, 1, number));
+  context.findings.add_coverage(Coverage::npc_movement, version.get_details().is_npc());
+}
+
 void collect_burst_mismatches(const RunContext& context, SampleSet& samples) {
   const std::vector<BurstOutcome> outcomes =
       count_burst_successes(context.history, context.timeline);
@@ -214,6 +222,7 @@ void collect_resources(const RunContext& context, SampleSet& samples) {
 void collect_object_samples(const RunContext& context, ObjectNumber object, SampleSet& samples) {
   collect_handoffs(context, object, samples);
   collect_group_sizes(context, object, samples);
+  collect_moving_object(context, object, samples);
   if (const ClientFacts* client = context.find_client(object))
     collect_online_seconds(context, *client, samples);
 }

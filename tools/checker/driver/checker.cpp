@@ -26,96 +26,16 @@
 // (bench/micro) prints the time and memory of each stage for synthetic evidence.
 #include "tools/checker/driver/checker.h"
 
-#include <algorithm>
-#include <atomic>
-#include <future>
-#include <thread>
-
 #include "tools/checker/checks/client_checks.h"
 #include "tools/checker/checks/event_check.h"
-#include "tools/checker/checks/load_samples.h"
-#include "tools/checker/checks/motion_audit.h"
-#include "tools/checker/checks/partition_audit.h"
 #include "tools/checker/checks/refusal_check.h"
-#include "tools/checker/checks/view_audit.h"
-#include "tools/checker/checks/world_samples.h"
+#include "tools/checker/driver/audits.h"
 #include "tools/checker/driver/criteria.h"
-#include "tools/checker/driver/lag_rule.h"
 #include "tools/checker/driver/log_merge.h"
+#include "tools/checker/driver/measurements.h"
 
 namespace nimbara::bench {
 namespace {
-
-constexpr unsigned max_thread_count = 64;
-
-// Runs one stage's jobs on several threads, and gathers their samples.
-class StageRunner {
- public:
-  StageRunner(SampleSet& samples, const ProgressCallback& report_progress)
-      : samples_(samples), report_progress_(report_progress) {}
-
-  void run_stage(std::string_view stage, std::size_t job_count,
-                 const std::function<void(std::size_t, SampleSet&)>& run_job) {
-    std::atomic<std::size_t> next_job = 0;
-    std::vector<std::future<SampleSet>> workers(
-        std::clamp(std::thread::hardware_concurrency(), 1U, max_thread_count));
-    for (std::future<SampleSet>& worker : workers) {
-      worker = std::async(std::launch::async, [&] {
-        SampleSet samples;
-        for (std::size_t job = next_job++; job < job_count; job = next_job++) run_job(job, samples);
-        return samples;
-      });
-    }
-    for (std::future<SampleSet>& worker : workers) {
-      while (worker.wait_for(250ms) != std::future_status::ready) {
-        if (!report_progress_) continue;
-        report_progress_(stage, std::min(1.0, static_cast<double>(next_job) / job_count));
-      }
-      samples_.append_samples(worker.get());
-    }
-  }
-
- private:
-  SampleSet& samples_;
-  const ProgressCallback& report_progress_;
-};
-
-SampleSet collect_samples(const Scenario& scenario, const RunContext& context,
-                          const ProgressCallback& report_progress) {
-  SampleSet all_samples;
-  StageRunner runner(all_samples, report_progress);
-  const std::vector<ClientFacts>& clients = context.clients;
-  std::vector<std::vector<ObservableInput>> observable_inputs(clients.size());
-  const EventCheck event_check(context.history, context.timeline, context.findings);
-  runner.run_stage("clients", clients.size(), [&](std::size_t index, SampleSet& samples) {
-    check_client(*clients[index].history, context.timeline, true, context.findings);
-    event_check.audit_client(context, clients[index]);
-    collect_generator_lags(context, clients[index], samples);
-    const Cohort* cohort = find_by_name(scenario.cohorts, clients[index].history->cohort);
-    collect_late_inputs(context, clients[index], cohort == nullptr ? 0 : cohort->move_input_hz,
-                        samples);
-    observable_inputs[index] = audit_inputs(context, clients[index], samples);
-  });
-  const MotionAudit motion_audit(context);
-  ProximityIndex proximity_index(context.timeline);
-  runner.run_stage("objects", context.timeline.objects.size(),
-                   [&](std::size_t object, SampleSet& samples) {
-                     motion_audit.audit_object(object, samples);
-                     collect_object_samples(context, object, samples);
-                     collect_steering_steps(context, object, samples);
-                     proximity_index.index_object(object);
-                   });
-  runner.run_stage("blocks", proximity_index.get_block_count(),
-                   [&](std::size_t block, SampleSet&) { proximity_index.sort_block(block); });
-  runner.run_stage("views", clients.size(), [&](std::size_t index, SampleSet& samples) {
-    audit_view(context, proximity_index, observable_inputs, clients[index], samples);
-  });
-  runner.run_stage("partitions", context.timeline.get_shard_count(),
-                   [&](std::size_t shard, SampleSet&) { audit_partitions(context, shard); });
-  if (report_progress) report_progress("metrics", 0);
-  collect_world_samples(context, all_samples);
-  return all_samples;
-}
 
 // Groups cross borders until the logs end, so the latest seals may lack their import.
 void check_groups_imported(const Timeline& timeline, Findings& findings) {
@@ -130,18 +50,6 @@ void check_groups_imported(const Timeline& timeline, Findings& findings) {
   }
 }
 
-bool has_causing_fault(const RunContext& context, const SavedRejection& rejection) {
-  return std::ranges::any_of(context.faults, [&](const FaultSpan& span) {
-    return span.is_fault_window && span.window.contains(rejection.time) &&
-           (span.has_session(rejection.session) ||
-            std::ranges::count(span.stopped_shards, get_session_shard(rejection.session)) > 0);
-  });
-}
-
-void report_rejection(const SavedRejection& rejection, Findings& findings) {
-  findings.add_violation({Promise::complete_log}, "{}", rejection.description);
-}
-
 }  // namespace
 
 Report check_run(const Scenario& scenario, const History& history, std::vector<DumpStream> dumps,
@@ -152,21 +60,12 @@ Report check_run(const Scenario& scenario, const History& history, std::vector<D
       replay_logs(history.harness, std::move(dumps), scenario.uses_scripted_trades, findings,
                   std::launch::async, report_progress);
   const RunContext context(history, timeline, dump_count / timeline.get_shard_count(), findings);
-  for (const SavedRejection& rejection : timeline.rejections) {
-    if (!has_causing_fault(context, rejection)) report_rejection(rejection, findings);
-  }
-  check_shared_outcomes(history, timeline, findings);
-  SampleSet samples = collect_samples(scenario, context, report_progress);
-  const Metrics metrics(context, samples, audit_faults(context, samples));
-  check_measured_promises(context, metrics);
-
-  Report report;
-  report.promises = findings.summarize_promises();
-  metrics.summarize_run(report);
-  report.criteria = evaluate_criteria(scenario.pass, history.harness, metrics);
-  apply_lag_rule(scenario.pass, history.harness.client_clock_error, report);
-  report.verdict = decide_verdict(report);
-  return report;
+  audit_rejections(context);
+  StageRunner runner(report_progress);
+  audit_views(context, audit_clients(scenario, context, runner), runner);
+  return make_report(scenario, context,
+                     summarize_measurements(context, list_queries(scenario, context),
+                                            audit_world(context, runner), runner));
 }
 
 Report check_safety(const History& history, std::vector<DumpStream> dumps, bool is_drained) {
@@ -174,11 +73,13 @@ Report check_safety(const History& history, std::vector<DumpStream> dumps, bool 
   const Timeline timeline =
       replay_logs(history.harness, std::move(dumps), /*uses_scripted_trades=*/false, findings,
                   std::launch::deferred, {});
-  for (const SavedRejection& rejection : timeline.rejections) report_rejection(rejection, findings);
-  check_shared_outcomes(history, timeline, findings);
+  for (const SavedRejection& rejection : timeline.rejections)
+    findings.add_violation({Promise::complete_log}, "{}", rejection.description);
+  check_shared_outcomes(history, timeline, {}, findings);
   const EventCheck event_check(history, timeline, findings);
   for (const ClientHistory& client : history.clients) {
     check_client(client, timeline, is_drained, findings);
+    check_view_log(client, timeline, findings);
     check_untimed_refusals(client, timeline, findings);
     event_check.check_client(client, is_drained);
   }

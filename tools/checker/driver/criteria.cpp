@@ -22,27 +22,12 @@ constexpr std::ptrdiff_t several_checkpoint_count = 3;
 constexpr double max_latency_growth_ms = 1'000;
 constexpr double latency_comparison_duration_s = 5;
 
-std::size_t count_moving_objects(const RunContext& context) {
-  const Timeline& timeline = context.timeline;
-  const BatchNumber batch =
-      timeline.find_batch(context.load.start + context.load.get_duration() / 2);
-  std::size_t moving_count = 0;
-  bool has_moving_npc = false;
-  for (ObjectNumber object = 0; object < timeline.objects.size(); ++object) {
-    const VersionCursor version(timeline, object, batch);
-    moving_count += version.is_moving() ? 1 : 0;
-    has_moving_npc = has_moving_npc || (version.is_moving() && version.get_details().is_npc());
-  }
-  context.findings.add_coverage(Coverage::npc_movement, has_moving_npc);
-  return moving_count;
-}
-
-void check_throughput(const RunContext& context, const Metrics& metrics) {
+void check_throughput(const RunContext& context, const Metrics& metrics, Findings& findings) {
   const std::optional<double> rate =
       metrics.evaluate_metric({.metric = "saved_state_changes_per_s", .scope = Scope::steady});
   if (rate && *rate < min_state_changes_per_s) {
-    context.findings.add_violation({Promise::log_throughput},
-                                   "the log saved {:.0f} state changes per second", *rate);
+    findings.add_violation({Promise::log_throughput},
+                           "the log saved {:.0f} state changes per second", *rate);
   }
   const auto get_latency_ms = [&](double start_s) {
     return metrics.evaluate_metric(
@@ -54,13 +39,14 @@ void check_throughput(const RunContext& context, const Metrics& metrics) {
   const std::optional<double> last_ms =
       get_latency_ms(context.get_run_time_s(context.load.end) - latency_comparison_duration_s);
   if (first_ms && last_ms && *last_ms > *first_ms + max_latency_growth_ms) {
-    context.findings.add_violation({Promise::log_throughput},
-                                   "the move latency grew from {:.0f} ms to {:.0f} ms", *first_ms,
-                                   *last_ms);
+    findings.add_violation({Promise::log_throughput},
+                           "the move latency grew from {:.0f} ms to {:.0f} ms", *first_ms,
+                           *last_ms);
   }
 }
 
-void check_view_completeness(const RunContext& context, const Metrics& metrics) {
+void check_view_completeness(const RunContext& context, const Metrics& metrics,
+                             Findings& findings) {
   std::set<std::string> cohorts;
   for (const ClientFacts& client : context.clients) {
     if (!client.may_coalesce_steps()) cohorts.insert(client.history->cohort);
@@ -71,34 +57,10 @@ void check_view_completeness(const RunContext& context, const Metrics& metrics) 
                                .scope = Scope::steady,
                                .cohorts = {cohorts.begin(), cohorts.end()}});
   if (completeness && *completeness < min_view_completeness) {
-    context.findings.add_violation({Promise::seamless_city},
-                                   "clients on fast links got {:.5f} of the required view updates",
-                                   *completeness);
+    findings.add_violation({Promise::seamless_city},
+                           "clients on fast links got {:.5f} of the required view updates",
+                           *completeness);
   }
-}
-
-std::string describe_filters(const Criterion& criterion) {
-  std::vector<std::string> parts;
-  const auto add_text = [&](std::string_view key, std::string_view value) {
-    if (!value.empty()) parts.push_back(fmt::format("{}={}", key, value));
-  };
-  const auto add_list = [&](std::string_view key, const std::vector<std::string>& values) {
-    add_text(key, fmt::format("{}", fmt::join(values, ",")));
-  };
-  const auto add_range = [&](std::string_view key, const std::optional<Range>& range) {
-    if (range) add_text(key, fmt::format("[{},{}]", range->min, range->max));
-  };
-  if (criterion.scope != Scope::all) add_text("scope", get_name(criterion.scope));
-  if (criterion.per_action_class) parts.emplace_back("per_action_class");
-  add_text("network_profile", criterion.network_profile);
-  add_list("cohorts", criterion.cohorts);
-  add_list("faults", criterion.faults);
-  add_range("window_s", criterion.window_s);
-  add_range("baseline_window_s", criterion.baseline_window_s);
-  add_text("zone", criterion.zone);
-  add_text("group", criterion.group);
-  add_list("excluded_causes", criterion.excluded_causes);
-  return fmt::format("{}", fmt::join(parts, " "));
 }
 
 CriterionResult evaluate_criterion(const Criterion& criterion, const Metrics& metrics) {
@@ -118,10 +80,11 @@ CriterionResult evaluate_criterion(const Criterion& criterion, const Metrics& me
 
 }  // namespace
 
-void check_measured_promises(const RunContext& context, const Metrics& metrics) {
-  Findings& findings = context.findings;
+void check_measured_promises(const RunContext& context, const Metrics& metrics,
+                             Findings& findings) {
   const bool has_no_overload = context.harness.overloads.empty();
-  const bool has_large_population = count_moving_objects(context) > throughput_moving_object_count;
+  const bool has_large_population =
+      metrics.count_samples(Series::moving_objects) > throughput_moving_object_count;
   findings.add_coverage(Coverage::no_forced_overload, has_no_overload);
   findings.add_coverage(Coverage::large_moving_population, has_large_population);
   findings.add_coverage(Coverage::festival_population,
@@ -134,8 +97,11 @@ void check_measured_promises(const RunContext& context, const Metrics& metrics) 
                         std::ranges::count_if(context.timeline.checkpoint_times, [&](Instant time) {
                           return context.load.contains(time);
                         }) >= several_checkpoint_count);
-  if (has_large_population && has_no_overload) check_throughput(context, metrics);
-  check_view_completeness(context, metrics);
+  // Which samples the report reads must not depend on them; see list_queries.
+  Findings ignored_findings;
+  check_throughput(context, metrics,
+                   has_large_population && has_no_overload ? findings : ignored_findings);
+  check_view_completeness(context, metrics, findings);
 }
 
 std::vector<CriterionResult> evaluate_criteria(const PassConditions& conditions,

@@ -6,7 +6,7 @@
 namespace nimbara::bench {
 
 // Checks P20 and the completeness of P23, and adds the coverage that depends on the run's size.
-void check_measured_promises(const RunContext& context, const Metrics& metrics);
+void check_measured_promises(const RunContext& context, const Metrics& metrics, Findings& findings);
 
 // A skipped fault adds a failed entry of level target.
 [[nodiscard]] std::vector<CriterionResult> evaluate_criteria(const PassConditions& conditions,

@@ -165,27 +165,41 @@ std::optional<ShardId> choose_shard(std::deque<ShardReader>& readers, const Repl
 Timeline replay_logs(const HarnessRecord& harness, std::vector<DumpStream> dumps,
                      bool uses_scripted_trades, Findings& findings, std::launch read_policy,
                      const ProgressCallback& report_progress) {
-  const proto::WorldDefinition& definition = harness.initial_world.definition();
-  if (definition.tick_hz() == 0) {
-    throw std::runtime_error("the history's initial world has tick_hz 0");
-  }
-  const std::ptrdiff_t shard_count = std::max(definition.districts_size(), 1);
+  const std::ptrdiff_t shard_count =
+      std::max(harness.initial_world.definition().districts_size(), 1);
   const std::ptrdiff_t replica_count = std::ssize(dumps) / shard_count;
   if (replica_count == 0 || std::ssize(dumps) % shard_count != 0) {
     throw std::runtime_error(
         fmt::format("there are {} dumps; expected equally many for each of {} shards", dumps.size(),
                     shard_count));
   }
-  // Only a run on several machines has leader_samples.
-  const bool has_common_clock = !harness.clock_samples.empty() && harness.leader_samples.empty();
-  Replay replay(harness.initial_world, harness.final_reads, uses_scripted_trades, has_common_clock,
-                findings);
-  std::deque<ShardReader> readers;
+  std::vector<std::vector<DumpStream>> shard_dumps;
   for (auto first = std::make_move_iterator(dumps.begin()); first.base() != dumps.end();
        first += replica_count) {
+    shard_dumps.emplace_back(first, first + replica_count);
+  }
+  return replay_shards(harness, std::move(shard_dumps), std::nullopt, uses_scripted_trades,
+                       findings, read_policy, report_progress);
+}
+
+Timeline replay_shards(const HarnessRecord& harness,
+                       std::vector<std::vector<DumpStream>> shard_dumps,
+                       std::optional<ShardId> audited_shard, bool uses_scripted_trades,
+                       Findings& findings, std::launch read_policy,
+                       const ProgressCallback& report_progress) {
+  if (harness.initial_world.definition().tick_hz() == 0) {
+    throw std::runtime_error("the history's initial world has tick_hz 0");
+  }
+  // Only a run on several machines has leader_samples.
+  const bool has_common_clock = !harness.clock_samples.empty() && harness.leader_samples.empty();
+  Replay replay(harness.initial_world, harness.final_reads, audited_shard, uses_scripted_trades,
+                has_common_clock, findings);
+  std::deque<ShardReader> readers;
+  for (std::vector<DumpStream>& dumps : shard_dumps) {
+    const bool has_all_movement = audited_shard == static_cast<ShardId>(readers.size());
     readers.emplace_back(
-        harness, SavedLog(std::vector<DumpStream>(first, first + replica_count), findings),
-        replay.get_initial_objects(), read_policy, 1 + min_pending_chunk_count / shard_count);
+        harness, SavedLog(std::move(dumps), findings), replay.get_initial_objects(), read_policy,
+        1 + min_pending_chunk_count / (has_all_movement ? 1 : std::ssize(shard_dumps)));
   }
   std::size_t entry_count = 0;
   while (const std::optional<ShardId> shard = choose_shard(readers, replay)) {

@@ -16,4 +16,13 @@ namespace nimbara::bench {
                                    std::launch read_policy,
                                    const ProgressCallback& report_progress);
 
+// The same, with the dumps of each shard. With `audited_shard`, each other shard has only its
+// outline, and is left to another replay.
+[[nodiscard]] Timeline replay_shards(const HarnessRecord& harness,
+                                     std::vector<std::vector<DumpStream>> shard_dumps,
+                                     std::optional<ShardId> audited_shard,
+                                     bool uses_scripted_trades, Findings& findings,
+                                     std::launch read_policy,
+                                     const ProgressCallback& report_progress);
+
 }  // namespace nimbara::bench

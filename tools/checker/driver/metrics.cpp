@@ -1,7 +1,8 @@
-// A latency starts at the scheduled send time, and p99 is by nearest rank. An input is left out if
-// the workload closed its session before the result, or if it waits for the limit on refusals. Each
-// action type is a class; class `trade` is `accept_trade`, and `offer_trade` counts only toward
-// stalls and rejections. JSON shows an infinite latency as the largest double.
+// A latency starts at the scheduled send time, and p99 is by nearest rank, rounded up by at most
+// 0.025%. An input is left out if the workload closed its session before the result, or if it waits
+// for the limit on refusals. Each action type is a class; class `trade` is `accept_trade`, and
+// `offer_trade` counts only toward stalls and rejections. JSON shows an infinite latency as the
+// largest double.
 //
 // The metrics are:
 // - move_latency_p99_ms, transaction_latency_p99_ms: Until the sender has the saved result.
@@ -76,8 +77,7 @@
 
 #include <algorithm>
 #include <cmath>
-#include <future>
-#include <set>
+#include <ranges>
 
 #include "tools/checker/checks/partition_audit.h"
 #include "tools/checker/checks/view_misses.h"
@@ -85,8 +85,6 @@
 
 namespace nimbara::bench {
 namespace {
-
-using Selection = std::vector<const Sample*>;
 
 constexpr std::size_t min_class_sample_count = 200;
 constexpr double default_baseline_duration_s = 5;
@@ -173,62 +171,26 @@ constexpr std::array<PlayerCostMetric, 5> player_cost_metrics{{
     {"generator_cpu_us_per_player_second", Series::generator_cpu_seconds},
 }};
 
-// Indexed by GrantCause.
-constexpr std::array<std::string_view, 7> cause_names{
-    "creation", "failover", "dormancy", "transaction", "teleport", "repartition", "boundary"};
-
-bool contains(const std::vector<std::string>& names, std::string_view name) {
-  return std::ranges::find(names, name) != names.end();
-}
-
-// Nearest rank.
-double get_percentile(const Selection& selection, double fraction) {
-  std::vector<float> values;
-  values.reserve(selection.size());
-  for (const Sample* sample : selection) values.push_back(sample->value);
-  const auto rank = static_cast<std::ptrdiff_t>(std::ceil(fraction * values.size())) - 1;
-  std::ranges::nth_element(values, values.begin() + rank);
-  return values[rank];
-}
-
-double get_peak_per_second(Selection selection) {
-  std::ranges::sort(selection, {}, &Sample::time_s);
-  std::size_t peak_count = 0;
-  for (std::size_t first = 0, last = 0; last < selection.size(); ++last) {
-    while (selection[last]->time_s - selection[first]->time_s >= 1) ++first;
-    peak_count = std::max(peak_count, last - first + 1);
-  }
-  return static_cast<double>(peak_count);
-}
-
-std::optional<double> reduce_samples(const Selection& selection, Reduction reduction) {
-  double value_sum = 0;
-  double weight_sum = 0;
-  for (const Sample* sample : selection) {
-    value_sum += sample->value;
-    weight_sum += sample->weight;
-  }
-  if (reduction == Reduction::weight_sum) return weight_sum;
-  if (reduction == Reduction::peak_per_second) return get_peak_per_second(selection);
-  if (weight_sum == 0) return std::nullopt;
+std::optional<double> reduce_summary(const SampleSummary& summary, Reduction reduction) {
+  if (reduction == Reduction::weight_sum) return summary.weight_sum;
+  if (reduction == Reduction::peak_per_second) return summary.get_peak_per_second();
+  if (summary.weight_sum == 0) return std::nullopt;
   switch (reduction) {
     case Reduction::p99:
-      return get_percentile(selection, 0.99);
+      return summary.get_percentile(0.99);
     case Reduction::maximum:
-      return (*std::ranges::max_element(selection, {}, &Sample::value))->value;
+      return summary.max_value;
     case Reduction::minimum:
-      return (*std::ranges::min_element(selection, {}, &Sample::value))->value;
+      return summary.min_value;
     case Reduction::complement:
-      return std::max(0.0, 1 - value_sum / weight_sum);
+      return std::max(0.0, 1 - summary.value_sum / summary.weight_sum);
     default:
-      return value_sum / weight_sum;
+      return summary.value_sum / summary.weight_sum;
   }
 }
 
-std::map<std::uint8_t, Selection> group_by_category(const Selection& selection) {
-  std::map<std::uint8_t, Selection> groups;
-  for (const Sample* sample : selection) groups[sample->category].push_back(sample);
-  return groups;
+std::optional<double> reduce_samples(const CategorySummaries& selection, Reduction reduction) {
+  return reduce_summary(pool_categories(selection), reduction);
 }
 
 // Keeps the value that is nearer to failing the query's limit.
@@ -239,12 +201,12 @@ void keep_worse(const Criterion& query, std::optional<double> value, std::option
 }
 
 // If no class has enough samples, they are pooled.
-std::optional<double> reduce_worst_class(const Selection& selection, Reduction reduction,
+std::optional<double> reduce_worst_class(const CategorySummaries& selection, Reduction reduction,
                                          const Criterion& query) {
   std::optional<double> worst;
-  for (const auto& [category, group] : group_by_category(selection)) {
-    if (group.size() >= min_class_sample_count) {
-      keep_worse(query, reduce_samples(group, reduction), worst);
+  for (const auto& [category, group] : selection) {
+    if (group.count >= min_class_sample_count) {
+      keep_worse(query, reduce_summary(group, reduction), worst);
     }
   }
   return worst ? worst : reduce_samples(selection, reduction);
@@ -256,113 +218,31 @@ std::string get_class_name(std::uint8_t category) {
   return std::string(get_action_name(static_cast<proto::Action::TypeCase>(category)));
 }
 
-bool is_in_scope(const Sample& sample, Scope scope) {
-  const bool is_transaction = sample.category > move_category;
-  switch (scope) {
-    case Scope::steady:
-      return sample.is_steady;
-    case Scope::handoff:
-      return sample.is_steady && sample.is_near_handoff;
-    case Scope::same_owner:
-      return sample.is_steady && is_transaction && !sample.is_cross_owner;
-    case Scope::cross_owner:
-      return sample.is_steady && is_transaction && sample.is_cross_owner;
-    default:
-      return true;
-  }
-}
-
 void add_metric(MetricValues& values, const std::string& name, std::optional<double> value) {
   if (value) values[name] = *value;
 }
 
 }  // namespace
 
-Metrics::Metrics(const RunContext& context, const SampleSet& samples,
+Metrics::Metrics(const RunContext& context, SummarySource get_summaries,
                  std::vector<FaultMeasurements> fault_measurements)
-    : context_(context), samples_(samples), fault_measurements_(std::move(fault_measurements)) {}
+    : context_(context),
+      get_summaries_(std::move(get_summaries)),
+      fault_measurements_(std::move(fault_measurements)) {}
 
-bool Metrics::matches_client(const Sample& sample, const Criterion& query) const {
-  if (query.cohorts.empty() && query.network_profile.empty()) return true;
-  const ClientFacts* client = context_.find_client(sample.subject);
-  if (client == nullptr) return false;
-  if (!query.cohorts.empty() && !contains(query.cohorts, client->history->cohort)) return false;
-  const ClientFacts* observer = context_.find_client(sample.observer);
-  return query.network_profile.empty() ||
-         (client->history->network_profile == query.network_profile &&
-          (observer == nullptr || observer->history->network_profile == query.network_profile));
+const CategorySummaries& Metrics::select_samples(Series series, const Criterion& query) const {
+  return get_summaries_({series, query});
 }
 
-bool Metrics::matches_location(const Sample& sample, const Criterion& query) const {
-  const bool has_zone = !query.zone.empty() && query.zone != city_zone_name;
-  if (!has_zone && query.group.empty()) return true;
-  if (sample.subject == no_object) return false;
-  const Timeline& timeline = context_.timeline;
-  const BatchNumber batch = timeline.find_batch(context_.get_instant(sample.time_s));
-  if (has_zone) {
-    const auto zone = context_.harness.zones.find(query.zone);
-    const Vector3 position = VersionCursor(timeline, sample.subject, batch).get_position();
-    if (zone == context_.harness.zones.end() ||
-        std::ranges::none_of(zone->second, [&](const ZoneCircle& circle) {
-          return get_distance(circle.center, {position.x, position.y, circle.center.z}) <=
-                 circle.radius;
-        })) {
-      return false;
-    }
-  }
-  if (query.group.empty()) return true;
-  const auto roots = context_.harness.groups.find(query.group);
-  return roots != context_.harness.groups.end() &&
-         std::ranges::any_of(
-             timeline.collect_group(sample.subject, batch), [&](ObjectNumber member) {
-               return std::ranges::count(roots->second, timeline.objects[member].id) > 0;
-             });
-}
-
-bool Metrics::is_selected(const Sample& sample, const Criterion& query) const {
-  if (!is_in_scope(sample, query.scope)) return false;
-  if (!query.faults.empty()) {
-    const Period period{context_.get_instant(sample.time_s),
-                        context_.get_instant(sample.time_s + sample.duration_s)};
-    if (std::ranges::none_of(context_.faults, [&](const FaultSpan& span) {
-          return span.window.overlaps(period) && contains(query.faults, span.fault->name);
-        })) {
-      return false;
-    }
-  }
-  return matches_client(sample, query) && matches_location(sample, query);
-}
-
-Selection Metrics::select_samples(Series series, const Criterion& query) const {
-  // By default the load; logins also happen during setup, and a takeover may follow in the drain.
-  Range window{0, context_.get_run_time_s(context_.load.end)};
-  if (series == Series::login_latency || series == Series::lost_transactions)
-    window.min = -HUGE_VAL;
-  if (series == Series::false_takeovers) {
-    window.max = context_.get_run_time_s(context_.harness.drain_end_time);
-  }
-  window = query.window_s.value_or(window);
-  const bool has_causes = series == Series::handoffs || series == Series::group_handoffs ||
-                          series == Series::player_handoffs;
-  Selection selection;
-  for (const Sample& sample : samples_.get_samples(series)) {
-    // A clock rate describes its whole interval.
-    const double end_s = sample.time_s + (series == Series::clock_rate ? sample.duration_s : 0);
-    if (!window.contains(sample.time_s) || end_s > window.max) continue;
-    if (has_causes && sample.value != 0 &&
-        contains(query.excluded_causes, cause_names[sample.category])) {
-      continue;
-    }
-    if (is_selected(sample, query)) selection.push_back(&sample);
-  }
-  return selection;
+std::uint64_t Metrics::count_samples(Series series) const {
+  return pool_categories(select_samples(series, {})).count;
 }
 
 std::optional<double> Metrics::evaluate_metric(const Criterion& query) const {
   const std::string& name = query.metric;
   if (const auto metric = std::ranges::find(sampled_metrics, name, &SampledMetric::name);
       metric != sampled_metrics.end()) {
-    const Selection selection = select_samples(metric->series, query);
+    const CategorySummaries& selection = select_samples(metric->series, query);
     return query.per_action_class ? reduce_worst_class(selection, metric->reduction, query)
                                   : reduce_samples(selection, metric->reduction);
   }
@@ -375,11 +255,13 @@ std::optional<double> Metrics::evaluate_metric(const Criterion& query) const {
       return reduce_samples(select_samples(series, query), Reduction::p99);
     };
     const std::optional<double> send_lag_ms = get_lag_ms(Series::generator_send_lag);
+    const std::optional<double> stamp_lag_ms = get_lag_ms(Series::generator_stamp_lag);
     if (!send_lag_ms) return std::nullopt;
-    return *send_lag_ms + get_lag_ms(Series::generator_stamp_lag).value_or(0);
+    return *send_lag_ms + stamp_lag_ms.value_or(0);
   }
   if (name == "peak_zone_player_count") {
-    return get_peak_per_second(select_samples(Series::online_players, query));
+    return reduce_samples(select_samples(Series::online_players, query),
+                          Reduction::peak_per_second);
   }
   if (name == "owned_object_count_at_kill") {
     return evaluate_fault_metric(query, &FaultMeasurements::owned_object_count);
@@ -404,7 +286,7 @@ std::optional<double> Metrics::evaluate_fault_metric(
   std::optional<double> worst;
   for (std::size_t index = 0; index < context_.faults.size(); ++index) {
     const InjectedFault& fault = *context_.faults[index].fault;
-    if ((query.faults.empty() || contains(query.faults, fault.name)) &&
+    if ((query.faults.empty() || has_name(query.faults, fault.name)) &&
         (!query.window_s || query.window_s->contains(context_.get_run_time_s(fault.start_time)))) {
       keep_worse(query, fault_measurements_[index].*field, worst);
     }
@@ -438,12 +320,11 @@ std::optional<double> Metrics::evaluate_memory_growth(Series series, const Crite
 std::optional<double> Metrics::evaluate_player_cost(Series series, const Criterion& query) const {
   const std::optional<double> core_count =
       reduce_samples(select_samples(series, query), Reduction::ratio);
-  const Selection player_seconds = select_samples(Series::online_players, query);
-  if (!core_count || player_seconds.empty()) return std::nullopt;
-  std::set<float> times_s;
-  for (const Sample* sample : player_seconds) times_s.insert(sample->time_s);
-  const double mean_player_count =
-      static_cast<double>(player_seconds.size()) / static_cast<double>(times_s.size());
+  const SampleSummary player_seconds =
+      pool_categories(select_samples(Series::online_players, query));
+  if (!core_count || player_seconds.count == 0) return std::nullopt;
+  const double mean_player_count = static_cast<double>(player_seconds.count) /
+                                   static_cast<double>(player_seconds.time_counts.size());
   return *core_count * 1e6 / mean_player_count;
 }
 
@@ -463,32 +344,30 @@ std::optional<double> Metrics::evaluate_partition_ratio(const Criterion& query) 
 }
 
 void Metrics::summarize_run(Report& report) const {
-  std::map<std::string, std::future<std::optional<double>>> values;
-  const auto start_query = [&](const std::string& name, Criterion query) {
-    values[name] =
-        std::async(std::launch::async, &Metrics::evaluate_metric, this, std::move(query));
+  const auto add_query = [&](const std::string& name, const Criterion& query) {
+    add_metric(report.metrics, name, evaluate_metric(query));
   };
   for (const SampledMetric& metric : sampled_metrics) {
     Criterion query{.metric = std::string(metric.name),
                     .scope = metric.summary_scope,
                     .per_action_class = metric.name.ends_with("latency_p99_ms")};
-    start_query(query.metric, query);
+    add_query(query.metric, query);
     if (metric.reduction != Reduction::p99 || query.scope != Scope::steady) continue;
     query.scope = Scope::all;
-    start_query(query.metric + "_all_samples", query);
+    add_query(query.metric + "_all_samples", query);
   }
   for (const std::string name : {"generator_lag_p99_ms", "object_recovery_max_ms",
                                  "replica_rebuild_s", "gateway_memory_growth_mib"}) {
-    start_query(name, {.metric = name});
+    add_query(name, {.metric = name});
   }
   for (const PlayerCostMetric& metric : player_cost_metrics) {
-    start_query(std::string(metric.name), {.metric = std::string(metric.name)});
+    add_query(std::string(metric.name), {.metric = std::string(metric.name)});
   }
-  start_query("view_completeness_all_samples", {.metric = "view_completeness"});
-  start_query("steady_stall_max_ms", {.metric = "stall_max_ms", .scope = Scope::steady});
+  add_query("view_completeness_all_samples", {.metric = "view_completeness"});
+  add_query("steady_stall_max_ms", {.metric = "stall_max_ms", .scope = Scope::steady});
   for (const auto& [zone, circles] : context_.harness.zones) {
     for (const std::string name : {"client_downlink_mean_bytes_per_s", "peak_zone_player_count"}) {
-      start_query(fmt::format("{}:{}", name, zone), {.metric = name, .zone = zone});
+      add_query(fmt::format("{}:{}", name, zone), {.metric = name, .zone = zone});
     }
   }
   double& switch_count = report.metrics["gateway_switch_count"];
@@ -511,7 +390,6 @@ void Metrics::summarize_run(Report& report) const {
   summarize_faults(report);
   summarize_resources(report);
   summarize_stalls(report);
-  for (auto& [name, value] : values) add_metric(report.metrics, name, value.get());
 }
 
 void Metrics::summarize_resources(Report& report) const {
@@ -534,12 +412,15 @@ void Metrics::summarize_resources(Report& report) const {
 
 void Metrics::summarize_stalls(Report& report) const {
   constexpr std::size_t max_stall_count = 5;
-  Selection samples = select_samples(Series::stall, {.scope = Scope::all});
+  const SampleSummary summary = pool_categories(select_samples(Series::stall, {}));
+  std::vector<Sample> samples;
+  std::ranges::copy(std::views::values(summary.peaks), std::back_inserter(samples));
+  std::ranges::sort(samples, {}, &Sample::time_s);
   while (!samples.empty() && report.longest_stalls.size() < max_stall_count) {
-    const Sample sample = **std::ranges::max_element(samples, {}, &Sample::value);
+    const Sample sample = std::ranges::max(samples, {}, &Sample::value);
     const double end_s = sample.time_s + sample.value / 1e3;
-    std::erase_if(samples, [&](const Sample* other) {
-      return other->time_s <= end_s && other->time_s + other->value / 1e3 >= sample.time_s;
+    std::erase_if(samples, [&](const Sample& other) {
+      return other.time_s <= end_s && other.time_s + other.value / 1e3 >= sample.time_s;
     });
     const ClientHistory& client = *context_.find_client(sample.subject)->history;
     Stall& stall = report.longest_stalls.emplace_back(
@@ -562,33 +443,31 @@ void Metrics::summarize_action_classes(Report& report) const {
   for (const auto& [series, prefix] :
        {std::pair{Series::move_latency, "sender"}, std::pair{Series::transaction_latency, "sender"},
         std::pair{Series::observer_latency, "observer"}}) {
-    for (const auto& [category, group] :
-         group_by_category(select_samples(series, {.scope = Scope::steady}))) {
+    for (const auto& [category, group] : select_samples(series, {.scope = Scope::steady})) {
       MetricValues& values = report.action_classes[get_class_name(category)];
-      values[fmt::format("{}_sample_count", prefix)] = static_cast<double>(group.size());
-      values[fmt::format("{}_p50_ms", prefix)] = get_percentile(group, 0.5);
-      values[fmt::format("{}_p99_ms", prefix)] = get_percentile(group, 0.99);
+      values[fmt::format("{}_sample_count", prefix)] = static_cast<double>(group.count);
+      values[fmt::format("{}_p50_ms", prefix)] = group.get_percentile(0.5);
+      values[fmt::format("{}_p99_ms", prefix)] = group.get_percentile(0.99);
     }
   }
   for (const Series series : {Series::move_latency, Series::transaction_latency}) {
-    for (const auto& [category, group] : group_by_category(select_samples(series, {}))) {
+    for (const auto& [category, group] : select_samples(series, {})) {
       report.action_classes[get_class_name(category)]["input_count"] =
-          static_cast<double>(group.size());
+          static_cast<double>(group.count);
     }
   }
   for (const auto& [category, group] :
-       group_by_category(select_samples(Series::observer_latency, {.scope = Scope::all}))) {
+       select_samples(Series::observer_latency, {.scope = Scope::all})) {
     MetricValues& values = report.action_classes[get_class_name(category)];
-    values["observer_sample_count_all_samples"] = static_cast<double>(group.size());
-    values["observer_p99_ms_all_samples"] = get_percentile(group, 0.99);
+    values["observer_sample_count_all_samples"] = static_cast<double>(group.count);
+    values["observer_p99_ms_all_samples"] = group.get_percentile(0.99);
   }
 }
 
 void Metrics::summarize_view_misses(Report& report) const {
   double& total_count = report.metrics["view_miss_count"];
-  for (const auto& [category, group] :
-       group_by_category(select_samples(Series::classified_view_misses, {}))) {
-    const double count = reduce_samples(group, Reduction::weight_sum).value_or(0);
+  for (const auto& [category, group] : select_samples(Series::classified_view_misses, {})) {
+    const double count = reduce_summary(group, Reduction::weight_sum).value_or(0);
     const std::string tier_metric =
         fmt::format("view_miss_count:{}", view_tier_names.at(category / miss_cause_names.size()));
     const std::string_view cause = miss_cause_names.at(category % miss_cause_names.size());
@@ -599,19 +478,13 @@ void Metrics::summarize_view_misses(Report& report) const {
 }
 
 void Metrics::summarize_checkpoints(Report& report) const {
-  const std::vector<Instant>& times = context_.timeline.checkpoint_times;
-  std::array<Selection, 2> selections;  // Outside, then during checkpoints.
-  for (const Sample* sample : select_samples(Series::move_latency, {.scope = Scope::steady})) {
-    const Instant start_time = context_.get_instant(sample->time_s);
-    const auto checkpoint = std::ranges::lower_bound(times, start_time - checkpoint_duration);
-    selections[checkpoint != times.end() &&
-               *checkpoint <= start_time + from_seconds(sample->duration_s)]
-        .push_back(sample);
+  for (const auto& [is_during_checkpoint, group] :
+       get_summaries_({Series::move_latency, {.scope = Scope::steady}, true})) {
+    add_metric(report.metrics,
+               is_during_checkpoint != 0 ? "move_latency_during_checkpoints_p99_ms"
+                                         : "move_latency_outside_checkpoints_p99_ms",
+               reduce_summary(group, Reduction::p99));
   }
-  add_metric(report.metrics, "move_latency_outside_checkpoints_p99_ms",
-             reduce_samples(selections[0], Reduction::p99));
-  add_metric(report.metrics, "move_latency_during_checkpoints_p99_ms",
-             reduce_samples(selections[1], Reduction::p99));
 }
 
 void Metrics::summarize_faults(Report& report) const {

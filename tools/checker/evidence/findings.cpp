@@ -187,7 +187,7 @@ void Findings::add_formatted_violation(std::initializer_list<Promise> promises,
                                        fmt::string_view format, fmt::format_args arguments) {
   const std::lock_guard lock(mutex_);
   for (const Promise promise : promises) {
-    PromiseResult& result = results_[to_number(promise) - 1];
+    PromiseResult& result = totals_.results[to_number(promise) - 1];
     if (++result.violation_count <= max_detailed_violation_count) {
       result.violations.push_back(fmt::vformat(format, arguments));
     }
@@ -197,10 +197,29 @@ void Findings::add_formatted_violation(std::initializer_list<Promise> promises,
 void Findings::add_coverage(Coverage condition, bool is_met) {
   if (!is_met) return;
   const std::lock_guard lock(mutex_);
-  coverage_.set(to_number(condition));
+  totals_.coverage[to_number(condition)] = true;
 }
 
-bool Findings::is_covered(Coverage condition) const { return coverage_[to_number(condition)]; }
+void Findings::add_totals(const Totals& other) {
+  const std::lock_guard lock(mutex_);
+  for (std::size_t index = 0; index < other.results.size(); ++index) {
+    PromiseResult& result = totals_.results.at(index);
+    result.violation_count += other.results[index].violation_count;
+    std::ranges::copy(other.results[index].violations, std::back_inserter(result.violations));
+    result.violations.resize(std::min(result.violations.size(), max_detailed_violation_count));
+  }
+  std::ranges::transform(totals_.coverage, other.coverage, totals_.coverage.begin(),
+                         std::logical_or{});
+}
+
+Findings::Totals Findings::get_totals() const {
+  const std::lock_guard lock(mutex_);
+  return totals_;
+}
+
+bool Findings::is_covered(Coverage condition) const {
+  return totals_.coverage[to_number(condition)];
+}
 
 void Findings::add_derived_violations(std::array<PromiseResult, promise_count>& results) const {
   for (const DerivedPromise& derived : derived_promises) {
@@ -219,7 +238,8 @@ void Findings::add_derived_violations(std::array<PromiseResult, promise_count>& 
 
 std::array<PromiseResult, promise_count> Findings::summarize_promises() const {
   const std::lock_guard lock(mutex_);
-  auto results = results_;
+  std::array<PromiseResult, promise_count> results;
+  std::ranges::copy(totals_.results, results.begin());
   add_derived_violations(results);
   for (std::size_t index = 0; index < results.size(); ++index) {
     std::vector<std::string_view> unmet_conditions;

@@ -3,7 +3,6 @@
 
 #include <fmt/format.h>
 
-#include <bitset>
 #include <initializer_list>
 #include <mutex>
 
@@ -114,12 +113,20 @@ enum class Coverage : std::uint8_t {
 // Thread-safe.
 class Findings {
  public:
+  // What has been added. The totals of a run's parts add up to those of the run.
+  struct Totals {
+    std::vector<PromiseResult> results = std::vector<PromiseResult>(promise_count);
+    std::array<bool, static_cast<std::size_t>(Coverage::count)> coverage{};
+  };
+
   template <typename... Arguments>
   void add_violation(std::initializer_list<Promise> promises,
                      fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     add_formatted_violation(promises, format, fmt::make_format_args(arguments...));
   }
   void add_coverage(Coverage condition, bool is_met = true);
+  void add_totals(const Totals& other);
+  [[nodiscard]] Totals get_totals() const;
 
   [[nodiscard]] std::array<PromiseResult, promise_count> summarize_promises() const;
 
@@ -130,8 +137,7 @@ class Findings {
   void add_derived_violations(std::array<PromiseResult, promise_count>& results) const;
 
   mutable std::mutex mutex_;
-  std::array<PromiseResult, promise_count> results_;
-  std::bitset<static_cast<std::size_t>(Coverage::count)> coverage_;
+  Totals totals_;
 };
 
 }  // namespace nimbara::bench

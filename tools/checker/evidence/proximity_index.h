@@ -9,14 +9,18 @@ inline constexpr std::size_t rounds_per_block = 32;
 
 class ProximityIndex {
  public:
-  explicit ProximityIndex(const Timeline& timeline);
+  // Has the blocks with the rounds that end in `period`.
+  explicit ProximityIndex(const Timeline& timeline,
+                          const Period& period = {Instant::min(), Instant::max()});
 
-  // Call it once for each object. Calls for different objects may run concurrently.
+  // Call it once for each observer and each object to be found. Calls for different objects may run
+  // concurrently.
   void index_object(ObjectNumber object);
 
   // Then call this once for each block. Calls for different blocks may run concurrently.
   void sort_block(std::size_t block);
-  [[nodiscard]] std::size_t get_block_count() const { return blocks_.size(); }
+  [[nodiscard]] std::size_t get_first_block() const { return first_block_; }
+  [[nodiscard]] std::size_t get_end_block() const { return first_block_ + blocks_.size(); }
 
   // Returns, in ascending order, a superset of the objects that the view contract puts in the view
   // of `observer`, within max_radius_m, in any round of the block, apart from its group.
@@ -43,9 +47,12 @@ class ProximityIndex {
   };
 
   const Timeline& timeline_;
+  std::size_t first_block_;
   std::vector<Block> blocks_;
   std::vector<std::int32_t> view_radii_;  // Per object, in quanta.
 };
+
+[[nodiscard]] double get_max_view_radius_m(const proto::ViewContract& view);
 
 // Players and their vehicles are visible up to far_radius_m.
 [[nodiscard]] bool is_visible_from_far(const SavedDetails& details);

@@ -72,6 +72,7 @@ struct SavedBatch {
   std::uint32_t movement_row_count = 0;
   // The size of its record and of the other records up to the next batch.
   std::uint64_t byte_count = 0;
+  ShardId shard{};
 };
 
 // The part of an object's state that movement does not change.
@@ -130,7 +131,8 @@ struct SavedGrant {
   Instant time;
   SessionId session{};
   GrantCause cause = GrantCause::creation;
-  bool is_group_anchor = false;  // True for the anchor of a group with several members.
+  bool is_group_anchor = false;    // True for the anchor of a group with several members.
+  bool has_audited_cause = false;  // The replay had the group's position when it chose `cause`.
 };
 
 // A group's stay at its source lasts until its import, and that at its destination starts at its
@@ -278,6 +280,8 @@ struct Timeline {
   std::vector<Instant> leader_change_times;  // The time of each new leader's first session record.
   std::vector<SavedRejection> rejections;
   HashSet<std::pair<ObjectId, Tick>> rejected_versions;
+  // Those that were visible outside the district of their shard, if the replay audits that shard.
+  HashSet<ObjectNumber> objects_outside_district;
   std::optional<TradeLedger> scripted_trades;  // Present if the scenario uses them.
 
   [[nodiscard]] std::size_t get_shard_count() const { return shard_maps.size(); }

@@ -49,7 +49,19 @@ std::int64_t ActionChecker::get_min_node_time_us() const {
   return time_us;
 }
 
-Ruling ActionChecker::make_ruling(ObjectId actor, const proto::Action& action) const {
+// A door or a prop has no movement rows.
+bool ActionChecker::has_outdated_position(ObjectId id) const {
+  const ObjectNumber number = state_.timeline.find_object(id);
+  if (number == no_object) return false;
+  const ReplayedObject& object = state_.objects[number];
+  return object.details->has_pose && !state_.is_audited(object.shard) &&
+         !object.details->has_kind(proto::KIND_DOOR) && !object.details->has_kind(proto::KIND_PROP);
+}
+
+// An outdated position is replaced with the one that excuses least. A success needs its target in
+// the shard anyway, and check_refusal finds the cause of a refusal in the joined timeline.
+Ruling ActionChecker::make_ruling(ObjectId actor, const proto::Action& action,
+                                  bool has_succeeded) const {
   const bool has_scripts = !state_.shard->content.scripts().empty();
   const bool runs_script = action.has_script() ? has_scripts : state_.shard->has_action_hooks;
   if (is_privileged(action) || (runs_script && !state_.timeline.scripted_trades)) {
@@ -59,14 +71,25 @@ Ruling ActionChecker::make_ruling(ObjectId actor, const proto::Action& action) c
   const std::int64_t min_time_us = get_min_node_time_us();
   const std::int64_t max_time_us =
       std::max(state_.get_slot_time_us(state_.slot), state_.world_time_us);
-  Ruling ruling =
-      verify_action(actor, action,
-                    {state_.shard->definition, state_.shard->content,
-                     state_.timeline.scripted_trades, state_.make_snapshot_lookup(),
-                     std::max<std::int64_t>(min_time_us - world_clock_tolerance_us, 0),
-                     max_time_us + world_clock_tolerance_us, &offer_states_,
-                     std::bind_front(&ObstacleChecker::find_obstruction, &obstacles_),
-                     std::bind_front(&ObstacleChecker::may_obstruct_body, &obstacles_)});
+  const SnapshotLookup find_replayed = state_.make_snapshot_lookup();
+  const auto find_snapshot = [&](ObjectId id) {
+    ObjectSnapshot snapshot = find_replayed(id);
+    if (has_outdated_position(id)) {
+      snapshot.position = find_replayed(actor).position;
+      if (has_succeeded) snapshot.position.z += to_quanta(10'000);
+    }
+    return snapshot;
+  };
+  const auto find_obstruction = [&](ObjectId source, ObjectId target, bool pulls_body) {
+    return has_outdated_position(target) ? Obstruction::none
+                                         : obstacles_.find_obstruction(source, target, pulls_body);
+  };
+  Ruling ruling = verify_action(
+      actor, action,
+      {state_.shard->definition, state_.shard->content, state_.timeline.scripted_trades,
+       find_snapshot, std::max<std::int64_t>(min_time_us - world_clock_tolerance_us, 0),
+       max_time_us + world_clock_tolerance_us, &offer_states_, find_obstruction,
+       std::bind_front(&ObstacleChecker::may_obstruct_body, &obstacles_)});
   // A node that can't load the scripts refuses every action.
   if (has_scripts && !state_.timeline.scripted_trades)
     ruling.refusal_codes.insert(proto::RESULT_SCRIPT_ERROR);
@@ -85,8 +108,8 @@ void ActionChecker::check_action(const proto::Transaction& transaction, const Ef
   if (!action.ParseFromString(transaction.arguments())) action.Clear();
   // A staff command that names an account is saved without its arguments.
   if (transaction.action() == "staff" && transaction.arguments().empty()) action.mutable_staff();
-  const Ruling ruling = make_ruling(actor, action);
   const bool has_succeeded = result->code() == proto::RESULT_OK;
+  const Ruling ruling = make_ruling(actor, action, has_succeeded);
   if (has_succeeded && !ruling.unmet_precondition.empty()) {
     state_.report({exact_replay}, "action {} ({}) of character {} succeeded, but {}",
                   result->sequence(), transaction.action(), actor, ruling.unmet_precondition);
@@ -98,9 +121,10 @@ void ActionChecker::check_action(const proto::Transaction& transaction, const Ef
     state_.report({exact_replay}, "rejected action {} ({}) of character {} has effects",
                   result->sequence(), transaction.action(), actor);
   }
-  SavedAction& saved = state_.timeline.actions[actor].emplace_back(SavedAction{
-      result->sequence(), state_.batch_number, ++action_count_, transaction.arguments(),
-      result->code(), ObjectId{result->object()}, ruling.permits_refusal(result->code())});
+  SavedAction& saved = state_.timeline.actions[actor].emplace_back(
+      SavedAction{result->sequence(), state_.batch_number, ++action_count_, transaction.arguments(),
+                  result->code(), ObjectId{result->object()},
+                  state_.is_audited() && ruling.permits_refusal(result->code())});
   for (const auto& [item, destination] : effects.stacks.item_destinations) {
     saved.moved_items.push_back(item);
   }

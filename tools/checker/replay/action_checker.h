@@ -17,7 +17,9 @@ class ActionChecker {
  private:
   // Returns a lower bound of the node's world clock for the transactions of the current batch.
   [[nodiscard]] std::int64_t get_min_node_time_us() const;
-  [[nodiscard]] Ruling make_ruling(ObjectId actor, const proto::Action& action) const;
+  [[nodiscard]] bool has_outdated_position(ObjectId id) const;
+  [[nodiscard]] Ruling make_ruling(ObjectId actor, const proto::Action& action,
+                                   bool has_succeeded) const;
 
   ReplayState& state_;
   ObstacleChecker& obstacles_;

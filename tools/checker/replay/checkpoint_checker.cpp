@@ -58,6 +58,7 @@ void CheckpointChecker::check_checkpoint(const proto::ShardState& checkpoint) {
   if (std::exchange(state_.shard->checkpoint_index, state_.index) != state_.index) {
     state_.timeline.checkpoint_times.push_back(state_.time);
   }
+  if (!state_.is_audited()) return;
   const std::string difference =
       describe_difference(describe_metadata(), select_metadata(checkpoint));
   if (!difference.empty()) state_.report({promise}, "replay and checkpoint differ: {}", difference);

@@ -86,6 +86,7 @@ void DistrictChecker::seal_group(ExpectedGrant grant, const proto::Handoff::Grou
     grant.cause = grants_.classify_handoff(grant);
   }
   grant.is_import = true;
+  grant.has_audited_seal = state_.is_audited();
   std::vector<ObjectNumber> members = grant.members;
   std::ranges::sort(members, {}, [&](ObjectNumber member) { return state_.get_id(member); });
   proto::SealedGroup group;
@@ -179,9 +180,12 @@ std::optional<ExpectedGrant> DistrictChecker::import_group(ReplayedShard& source
     return std::nullopt;
   }
   OutboxGroup& sealed = match->second;
-  if (!is_equivalent(sealed.group, group)) {
-    state_.report({item_conservation, exact_replay},
-                  "the import of object {} differs from its seal", first.id());
+  if (!state_.is_audited(source.id)) {
+    adopt_movement(group);
+  } else if (!is_equivalent(sealed.group, group)) {
+    state_.findings.add_violation({item_conservation, exact_replay},
+                                  "{}: the import of object {} differs from its seal",
+                                  state_.describe_position(), first.id());
   }
   sealed.is_imported = true;
   if (sealed.group.sequence() != 0) tombstones_.record_import(source.id, sealed.group);
@@ -199,6 +203,18 @@ std::optional<ExpectedGrant> DistrictChecker::import_group(ReplayedShard& source
                                      : grants_.resolve_destination(requested, anchor);
   if (!grant.destination) grant.destination.emplace().set_session(to_number(genesis_session));
   return grant;
+}
+
+// The replay that audits the source compares `group` with its seal.
+void DistrictChecker::adopt_movement(const proto::SealedGroup& group) {
+  for (const proto::Object& message : group.objects()) {
+    const ObjectNumber number = state_.timeline.find_object(ObjectId{message.id()});
+    if (number == no_object || state_.objects[number].shard != in_transit) continue;
+    // The partition that it left may not have stepped since, and must not extend that run.
+    versions_.close_run(number);
+    read_movement(message, state_.objects[number]);
+    state_.objects[number].tick = Tick{message.tick()};
+  }
 }
 
 // apply_release reports an issued sequence that left the outbox without an import.
@@ -220,10 +236,12 @@ void DistrictChecker::import_message(const ReplayedShard& source,
   std::uint64_t& last_sequence = state_.shard->last_imported_sequences[to_number(source.id)];
   if (forwarded.sequence() != last_sequence + 1) return;
   const auto sent = source.forwarded_messages.find({state_.shard->id, ++last_sequence});
-  if (sent == source.forwarded_messages.end() || !is_equivalent(sent->second, forwarded)) {
-    state_.report({item_conservation, no_duplicate},
-                  "imported message {} of shard {} is not in its outbox, or differs", last_sequence,
-                  source.id);
+  if (state_.is_audited(source.id) &&
+      (sent == source.forwarded_messages.end() || !is_equivalent(sent->second, forwarded))) {
+    state_.findings.add_violation(
+        {item_conservation, no_duplicate},
+        "{}: imported message {} of shard {} is not in its outbox, or differs",
+        state_.describe_position(), last_sequence, source.id);
   }
   if (forwarded.has_key_claim()) return keys_.receive_claim_notice(forwarded.key_claim());
   if (const ObjectId id{forwarded.deleted_object()}; id != ObjectId{}) {

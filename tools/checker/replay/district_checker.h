@@ -9,16 +9,18 @@
 #include "tools/checker/replay/recovery_checker.h"
 #include "tools/checker/replay/replay_state.h"
 #include "tools/checker/replay/tombstone_tracker.h"
+#include "tools/checker/replay/version_recorder.h"
 
 namespace nimbara::bench {
 
 class DistrictChecker {
  public:
-  DistrictChecker(ReplayState& state, MarginChecker& margins, TombstoneTracker& tombstones,
-                  MessageChecker& messages, KeyChecker& keys, GrantChecker& grants,
-                  RecoveryChecker& recoveries)
+  DistrictChecker(ReplayState& state, MarginChecker& margins, VersionRecorder& versions,
+                  TombstoneTracker& tombstones, MessageChecker& messages, KeyChecker& keys,
+                  GrantChecker& grants, RecoveryChecker& recoveries)
       : state_(state),
         margins_(margins),
+        versions_(versions),
         tombstones_(tombstones),
         messages_(messages),
         keys_(keys),
@@ -39,11 +41,13 @@ class DistrictChecker {
   void seal_object(ObjectNumber number, proto::SealedGroup& group);
   std::optional<ExpectedGrant> import_group(ReplayedShard& source, const proto::SealedGroup& group,
                                             const proto::DumpEntry& entry);
+  void adopt_movement(const proto::SealedGroup& group);
   void skip_unissued_sequences(const ReplayedShard& source, const proto::Import& import);
   void import_message(const ReplayedShard& source, const proto::ForwardedMessage& forwarded);
 
   ReplayState& state_;
   MarginChecker& margins_;
+  VersionRecorder& versions_;
   TombstoneTracker& tombstones_;
   MessageChecker& messages_;
   KeyChecker& keys_;

@@ -62,7 +62,8 @@ void GrantChecker::apply_grant(const proto::DumpEntry::Grant& grant,
     state_.findings.add_coverage(Coverage::ownership_return);
   }
   const bool is_group_anchor = expected->members.size() > 1 && expected->members[0] == number;
-  grants.push_back({state_.time, object.session, expected->cause, is_group_anchor});
+  grants.push_back({state_.time, object.session, expected->cause, is_group_anchor,
+                    expected->is_import ? expected->has_audited_seal : state_.is_audited()});
 }
 
 void GrantChecker::check_group_owners(const proto::DumpEntry& entry) {

@@ -92,8 +92,13 @@ void HandoffChecker::apply_wake(const proto::DumpEntry& entry) {
     return grants_.apply_grants(entry, {});
   }
   ExpectedGrant grant{.members = state_.collect_group(number), .cause = GrantCause::dormancy};
-  if (const std::optional<ShardId> district =
-          districts_.find_foreign_district(grant.members.front())) {
+  std::optional<ShardId> district;
+  if (state_.is_audited()) {
+    district = districts_.find_foreign_district(grant.members.front());
+  } else if (!entry.departures().empty()) {
+    district = ShardId{entry.departures(0).destination_shard()};
+  }
+  if (district) {
     proto::Handoff::Group request;
     request.set_destination_shard(to_number(*district));
     districts_.seal_group(std::move(grant), request, 0);

@@ -97,7 +97,7 @@ void LevelChecker::check_resting_bodies() const {
     const ReplayedObject& object = state_.objects[number];
     const FixedLevel* level = state_.movement_limits.find_fixed_level(object.instance);
     if (level == nullptr || !object.is_on_level || object.has_links ||
-        state_.movement_limits.can_fly(*object.details))
+        !state_.is_audited(object.shard) || state_.movement_limits.can_fly(*object.details))
       continue;
     const auto steps = state_.timeline.partition_steps.find(object.partition);
     if (steps == state_.timeline.partition_steps.end()) continue;

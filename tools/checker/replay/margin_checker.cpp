@@ -20,7 +20,10 @@ void MarginChecker::check_margin(ObjectNumber number, const ReplayedShard& shard
 
 void MarginChecker::check_margins() {
   for (const ObjectNumber number : outside_objects_) {
-    if (state_.objects[number].shard == state_.shard->id) check_margin(number, *state_.shard);
+    const ReplayedObject& object = state_.objects[number];
+    if (object.shard == state_.shard->id) check_margin(number, *state_.shard);
+    if (state_.is_audited() && object.details->is_visible())
+      state_.timeline.objects_outside_district.insert(number);
   }
   outside_objects_.clear();
 }

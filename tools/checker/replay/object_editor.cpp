@@ -28,14 +28,9 @@ ObjectNumber ObjectEditor::load_object(const proto::Object& message) {
   decode_state_sections(details);
   ReplayedObject& object = state_.objects[number];
   object.shard = state_.shard->id;
-  object.position = read_vector(message.pose().position());
+  read_movement(message, object);
+  details.placed_heading = object.heading;
   if (details.has_kind(proto::KIND_DOOR)) state_.doors.add_door(id, object.position);
-  object.velocity = read_vector(message.pose().velocity());
-  object.heading = details.placed_heading = message.pose().heading();
-  object.last_move_sequence = message.last_move_sequence();
-  object.motion_state = from_proto(message.motion_state());
-  object.posture =
-      message.has_posture() ? std::make_shared<proto::Posture>(message.posture()) : nullptr;
   return number;
 }
 
@@ -155,6 +150,10 @@ void ObjectEditor::detach_item(std::uint64_t item, std::uint64_t source) {
 
 // The batch has touched both objects.
 void ObjectEditor::attach_item(std::uint64_t item, std::uint64_t destination) {
+  if (state_.find_present_object(destination) == no_object) {
+    return state_.report({item_conservation}, "the holder {} of item {} does not exist",
+                         destination, item);
+  }
   for (ObjectNumber holder = state_.find_present_object(destination); holder != no_object;
        holder = state_.find_present_object(to_number(state_.objects[holder].details->holder))) {
     if (state_.get_id(holder) == ObjectId{item}) {

@@ -7,8 +7,10 @@
 namespace nimbara::bench {
 
 Replay::Replay(const proto::CreateWorld& expected_world, std::span<const proto::Status> final_reads,
-               bool uses_scripted_trades, bool has_common_clock, Findings& findings)
-    : state_(expected_world, final_reads, uses_scripted_trades, has_common_clock, findings) {
+               std::optional<ShardId> audited_shard, bool uses_scripted_trades,
+               bool has_common_clock, Findings& findings)
+    : state_(expected_world, final_reads, audited_shard, uses_scripted_trades, has_common_clock,
+             findings) {
   world_.declare_initial_objects();
 }
 
@@ -52,7 +54,7 @@ void Replay::apply_entry(ShardId shard, const proto::DumpEntry& entry,
   }
   districts_.check_departures(entry);
   margins_.check_margins();
-  state_.timeline.batches.back().byte_count += decoded_record.byte_count;
+  if (state_.is_audited()) state_.timeline.batches.back().byte_count += decoded_record.byte_count;
 }
 
 Timeline Replay::take_timeline() && {
@@ -62,7 +64,8 @@ Timeline Replay::take_timeline() && {
   }
   for (ObjectNumber number = 0; number < state_.objects.size(); ++number)
     versions_.close_run(number);
-  if (state_.shard != nullptr) movement_.check_resting_bodies();
+  state_.shard = &state_.shards[to_number(state_.audited_shard.value_or(state_.shard->id))];
+  movement_.check_resting_bodies();
   return std::move(state_.timeline);
 }
 

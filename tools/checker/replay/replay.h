@@ -29,9 +29,11 @@ namespace nimbara::bench {
 class Replay {
  public:
   // final_reads[N], if present, is compared with the state of shard N at its index.
-  // With `has_common_clock`, the timestamps of different shards are comparable.
+  // With `has_common_clock`, the timestamps of different shards are comparable. With
+  // `audited_shard`, the entries of the other shards are those of their outlines (log_outline.h).
   Replay(const proto::CreateWorld& expected_world, std::span<const proto::Status> final_reads,
-         bool uses_scripted_trades, bool has_common_clock, Findings& findings);
+         std::optional<ShardId> audited_shard, bool uses_scripted_trades, bool has_common_clock,
+         Findings& findings);
   Replay(const Replay&) = delete;
   Replay& operator=(const Replay&) = delete;
 
@@ -66,7 +68,8 @@ class Replay {
   ObstacleChecker obstacles_{state_};
   GrantChecker grants_{state_};
   RecoveryChecker recoveries_{state_};
-  DistrictChecker districts_{state_, margins_, tombstones_, messages_, keys_, grants_, recoveries_};
+  DistrictChecker districts_{state_,    margins_, versions_, tombstones_,
+                             messages_, keys_,    grants_,   recoveries_};
   HandoffChecker handoffs_{state_, fences_, messages_, obstacles_, grants_, districts_};
   SessionChecker sessions_{state_};
   WorldLoader world_{state_, versions_, editor_, grants_, districts_};

@@ -23,6 +23,16 @@ void decode_state_sections(SavedDetails& details) {
   details.route_speed_mm_per_s = details.parse_server_state().route().speed_mm_per_s();
 }
 
+void read_movement(const proto::Object& message, ReplayedObject& object) {
+  object.position = read_vector(message.pose().position());
+  object.velocity = read_vector(message.pose().velocity());
+  object.heading = message.pose().heading();
+  object.last_move_sequence = message.last_move_sequence();
+  object.motion_state = from_proto(message.motion_state());
+  object.posture =
+      message.has_posture() ? std::make_shared<proto::Posture>(message.posture()) : nullptr;
+}
+
 void return_message(proto::Message& message) {
   const std::uint64_t sender = message.sender();
   message.set_sender(message.target());
@@ -37,9 +47,11 @@ const MapPartition* find_in_map(const proto::PartitionMap& map, std::uint32_t id
 }
 
 ReplayState::ReplayState(const proto::CreateWorld& expected_world,
-                         std::span<const proto::Status> final_reads, bool uses_scripted_trades,
+                         std::span<const proto::Status> final_reads,
+                         std::optional<ShardId> audited_shard, bool uses_scripted_trades,
                          bool has_common_clock, Findings& findings)
     : expected_world(expected_world),
+      audited_shard(audited_shard),
       has_common_clock(has_common_clock),
       findings(findings),
       shards(std::max(expected_world.definition().districts_size(), 1)) {
@@ -54,7 +66,7 @@ ReplayState::ReplayState(const proto::CreateWorld& expected_world,
     shard.id = ShardId{number};
     shard.last_forwarded_sequences.resize(shards.size());
     shard.last_imported_sequences.resize(shards.size());
-    if (number < final_reads.size() && final_reads[number].has_objects()) {
+    if (is_audited(shard.id) && number < final_reads.size() && final_reads[number].has_objects()) {
       shard.final_read = &final_reads[number];
     }
   }

@@ -71,6 +71,7 @@ struct ExpectedGrant {
   std::optional<MapPartition> destination;
   GrantCause cause = GrantCause::failover;
   bool is_import = false;
+  bool has_audited_seal = false;  // For an import.
 };
 
 struct OutboxGroup {
@@ -146,11 +147,19 @@ struct InvalidOperation {
 struct ReplayState {
   // The parameters are those of Replay.
   ReplayState(const proto::CreateWorld& expected_world, std::span<const proto::Status> final_reads,
-              bool uses_scripted_trades, bool has_common_clock, Findings& findings);
+              std::optional<ShardId> audited_shard, bool uses_scripted_trades,
+              bool has_common_clock, Findings& findings);
 
+  // Of a shard that is not audited, the replay has no movement, so its objects' positions, ticks
+  // and move sequences are outdated. The rest of its state is exact.
+  [[nodiscard]] bool is_audited(ShardId id) const { return !audited_shard || *audited_shard == id; }
+  [[nodiscard]] bool is_audited() const { return is_audited(shard->id); }
+
+  // Leaves the violations of a shard that is not audited to the replay that audits it.
   template <typename... Arguments>
   void report(std::initializer_list<Promise> promises, fmt::format_string<Arguments...> format,
               Arguments&&... arguments) const {
+    if (!is_audited()) return;
     findings.add_violation(promises, "{}: {}", describe_position(),
                            fmt::format(format, std::forward<Arguments>(arguments)...));
   }
@@ -180,6 +189,7 @@ struct ReplayState {
   void close_session(SessionId id);
 
   const proto::CreateWorld& expected_world;
+  std::optional<ShardId> audited_shard;
   bool has_common_clock;
   Findings& findings;
   Timeline timeline;
@@ -222,6 +232,8 @@ template <typename Id>
 }
 // Returns nullptr if `map` lacks the partition `id`.
 [[nodiscard]] const MapPartition* find_in_map(const proto::PartitionMap& map, std::uint32_t id);
+// Sets the fields that movement rows change, apart from the tick.
+void read_movement(const proto::Object& message, ReplayedObject& object);
 // Swaps the sender and the target.
 void return_message(proto::Message& message);
 // Refreshes the fields of `details` that are decoded from its data.

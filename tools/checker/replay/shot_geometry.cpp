@@ -77,6 +77,12 @@ double find_recent_speed_mps(const ReplayState& state, ObjectNumber target) {
     next_run = &run;
   }
   if (!has_steps) return max_body_speed_mps;
+  // The replay may lack the steps before the target's import.
+  if (const std::vector<ShardStay>& stays = timeline.objects[target].stays;
+      stays.size() > 1 && !state.is_audited(stays.end()[-2].shard) &&
+      stays.end()[-2].period.end >= timeline.batches[first_batch].time) {
+    return max_body_speed_mps;
+  }
   double step_length = 0;
   for (const VersionRun& run : std::views::reverse(timeline.objects[target].runs)) {
     if (run.later_velocities != nullptr) return max_body_speed_mps;

@@ -27,7 +27,8 @@ void VersionRecorder::begin_batch(const proto::BatchHeader& header, SessionId se
                                      .tick = Tick{header.tick()},
                                      .is_step = header.type() != proto::BATCH_ACTIONS,
                                      .session = session,
-                                     .partition = partition});
+                                     .partition = partition,
+                                     .shard = state_.shard->id});
   state_.slot = header.slot();
   state_.previous_step = no_batch;
   const bool is_early = header.type() == proto::BATCH_EARLY_STEP;
@@ -110,9 +111,11 @@ void VersionRecorder::finish_object(const TouchedObject& touched) {
   margins_.note_position(touched.number);
   const bool has_moved =
       object.position != before.position || object.last_move_sequence != before.last_move_sequence;
-  batch.state_change_count += has_moved || object.velocity != before.velocity ||
-                              object.heading != before.heading ||
-                              has_saved_difference(details, *before.details);
+  if (state_.is_audited()) {
+    batch.state_change_count += has_moved || object.velocity != before.velocity ||
+                                object.heading != before.heading ||
+                                has_saved_difference(details, *before.details);
+  }
   append_run(touched.number, has_moved || has_public_difference(details, *before.details));
   if (details.public_state.parent() != 0) {
     state_.findings.add_coverage(Coverage::coupling);

@@ -1,0 +1,3 @@
+nimbara_add_library(checker_distributed nimbara_bench_history nimbara_bench_scenario
+  nimbara_checker_checks nimbara_checker_driver nimbara_checker_evidence nimbara_protocol
+  ${ZSTD_LIBRARY})
