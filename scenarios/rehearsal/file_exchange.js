@@ -1,4 +1,4 @@
-// Moves a rehearsal's files between its machines. The coordinator keeps them in one directory.
+// Moves a rehearsal's files between its machines. Each machine keeps what it receives in one directory.
 import { createHash, randomUUID, timingSafeEqual } from "node:crypto";
 import { once } from "node:events";
 import fs from "node:fs";
@@ -69,7 +69,7 @@ export async function serveFiles({ host, port, secret }, directory) {
   await once(server.listen(port, host), "listening");
 }
 
-// The methods retry until the coordinator is reachable and has the file, for at most timeoutS.
+// The methods retry until the server is reachable and has the file, for at most timeoutS.
 export class FileExchange {
   #server;
   #directory;
@@ -117,7 +117,7 @@ export class FileExchange {
     for (;;) {
       const outcome = await this.#transferFile(method, name).catch((error) => error.message);
       if (outcome === 200) return;
-      if (outcome === 403) throw new Error("the coordinator has another NIMBARA_REHEARSAL_SECRET");
+      if (outcome === 403) throw new Error(`${this.#server.host} has another NIMBARA_REHEARSAL_SECRET`);
       if (Date.now() > deadlineMs) {
         throw new Error(`${method} ${name} exceeded --timeout-s ${this.#timeoutS}: ${outcome}`);
       }

@@ -9,6 +9,7 @@ import { parseArgs } from "node:util";
 
 import { compareClocks } from "./clock.js";
 import { FileExchange, serveFiles, waitForLocalFile, writeCompleteFile } from "./file_exchange.js";
+import { relayMessages } from "./message_relay.js";
 import { Operations } from "./operations.js";
 import { runCommand, SupervisedServer } from "./processes.js";
 
@@ -18,10 +19,11 @@ const usage = `usage: NIMBARA_REHEARSAL_SECRET=TEXT run.js SCENARIO DIRECTORY --
   --executable FILE    The nimbara binary (build/release/nimbara)
   --seed N             Replaces the scenario's seed
   --shard-count N      Must equal the scenario's (1)
-  --first-port N       The coordinator's TCP port; replicas and then gateways take the next ones.
-                       The shares of --bots take the UDP ports from N on (7100)
+  --first-port N       Each machine's TCP port for files; replicas and then gateways take the next
+                       ones. The shares of --bots take the UDP ports from N on (7100)
   --login-spread-s N   Seconds between the logins of the first share and those of the last (0)
   --packet-loss        The network loses packets, so a frame's time is that of its read
+  --gather             Also copies all evidence to the coordinator, for nimbara rehearse check
   --restart-after-s N  Seconds until a server that has exited is restarted (5)
   --timeout-s N        The longest wait for another machine, or for the end of the load (3600)
   --faults FILE        The list of injected faults, which the coordinator reads after the load
@@ -55,6 +57,7 @@ function parseOptions() {
     options: {
       ...Object.fromEntries(names.map((name) => [name, { type: "string" }])),
       "packet-loss": { type: "boolean" },
+      gather: { type: "boolean" },
     },
   });
   const secret = process.env.NIMBARA_REHEARSAL_SECRET;
@@ -77,6 +80,7 @@ function parseOptions() {
       path.resolve(positionals[0]),
       ...(values.seed ? [`--seed=${values.seed}`] : []),
     ],
+    gathersEvidence: values.gather,
     lossArguments: values["packet-loss"] ? ["--packet-loss"] : [],
     faultArguments: values.faults ? [`--faults=${path.resolve(values.faults)}`] : [],
   };
@@ -145,6 +149,18 @@ function listServers(options) {
   }));
 }
 
+// Returns the host of each part of the check. A shard's is that of its replicas with the fewest parts.
+function assignParts(options) {
+  const hosts = new Map(options.bots.map((host, index) => [`share-${index}`, host]));
+  const shardSize = options.replicas.length / options["shard-count"];
+  const countParts = (host) => [...hosts.values()].filter((other) => other === host).length;
+  for (let shard = 0; shard < options["shard-count"]; ++shard) {
+    const candidates = options.replicas.slice(shard * shardSize, (shard + 1) * shardSize);
+    hosts.set(`shard-${shard}`, candidates.sort((a, b) => countParts(a) - countParts(b))[0]);
+  }
+  return hosts;
+}
+
 function joinField(servers, field) {
   return servers.map((server) => server[field]).join(",");
 }
@@ -153,6 +169,7 @@ class Machine {
   constructor(options) {
     this.options = options;
     this.servers = listServers(options);
+    this.partHosts = assignParts(options);
     this.coordinator = {
       host: options.bots[0],
       port: options["first-port"],
@@ -187,13 +204,45 @@ class Machine {
     if (isCoordinator) await this.prepareCity();
     // After a power loss, the script continues with the data on the disk.
     if (!fs.existsSync("city.ready")) await this.installCity();
-    const [exitCode] = await Promise.all([
+    if (!isCoordinator) await serveFiles({ ...this.coordinator, host }, "exchange");
+    const shards = [...Array(this.options["shard-count"]).keys()];
+    const work = Promise.all([
       isCoordinator ? this.coordinateRun() : 0,
       ...this.servers.map((server) => server.host === host && this.runServer(server)),
       ...bots.map((botHost, index) => botHost === host && this.runBots(index)),
+      ...shards.map((shard) => this.isLocal(`shard-${shard}`) && this.checkShard(shard)),
       operationsHost === host && this.runOperations(),
     ]);
+    const [exitCode] = await relayMessages(
+      "exchange",
+      work,
+      (part) => !this.isLocal(part),
+      (part, name) => this.sendToPart(part, name, "exchange"),
+    );
     return exitCode;
+  }
+
+  isLocal(part) {
+    return this.partHosts.get(part) === this.options.host;
+  }
+
+  sendToPart(part, name, directory = ".") {
+    const server = { ...this.coordinator, host: this.partHosts.get(part) };
+    return new FileExchange(server, directory, this.options["timeout-s"]).uploadFile(name);
+  }
+
+  getReplicaShard(index) {
+    return Math.floor((index * this.options["shard-count"]) / this.options.replicas.length);
+  }
+
+  // Returns the paths of the files, once their machines have sent them to this one.
+  async collectFiles(owners, extension) {
+    const files = owners.map(({ name }) => `exchange/${name}.${extension}`);
+    for (const file of files) {
+      if (await waitForLocalFile(file, this.options["timeout-s"] * 1000)) continue;
+      throw new Error(`${file} has not arrived within --timeout-s ${this.options["timeout-s"]}`);
+    }
+    return files;
   }
 
   runStep(step, stepArguments, runOptions) {
@@ -238,7 +287,7 @@ class Machine {
     await runCommand(["sync", "--file-system", "city"]);
   }
 
-  async runServer({ name, role, arguments: serverArguments }) {
+  async runServer({ name, role, index, arguments: serverArguments }) {
     const { executable } = this.options;
     const { localUs, referenceUs, errorUs } = await compareClocks(this.coordinator);
     // "#" invalidates a partial line from before a power loss.
@@ -252,6 +301,7 @@ class Machine {
     await this.exchange.waitForFile("stop");
     // A node would wait for a successor that is stopping too.
     await server.stopServer(role === "simulation" ? "SIGKILL" : "SIGTERM");
+    await this.sendToPart("shard-0", `${name}.timing`);
     if (role === "replica") {
       await runCommand(
         [
@@ -263,10 +313,39 @@ class Machine {
         ],
         { stdout: fs.openSync(`${name}.dump`, "w") },
       );
-      await this.exchange.uploadFile(`${name}.dump`);
+      await this.sendToPart(`shard-${this.getReplicaShard(index)}`, `${name}.dump`);
     }
-    for (const extension of ["log", "timing", "exits"])
+    const evidence = role === "replica" ? ["timing", "dump"] : ["timing"];
+    for (const extension of [...(this.options.gathersEvidence ? evidence : []), "log", "exits"])
       await this.exchange.uploadFile(`${name}.${extension}`);
+  }
+
+  listPartArguments() {
+    return [`--share-count=${this.options.bots.length}`, "--exchange-directory=exchange"];
+  }
+
+  // Shard 0 sends the report to the coordinator.
+  async checkShard(shard) {
+    const replicas = this.selectServers("replica").filter(
+      ({ index }) => this.getReplicaShard(index) === shard,
+    );
+    await this.exchange.waitForFile("stop");
+    const stepArguments = [
+      ...this.listPartArguments(),
+      `--shard=${shard}`,
+      `--dumps=${(await this.collectFiles(replicas, "dump")).join(",")}`,
+    ];
+    if (shard > 0) return this.runStep("check-shard", stepArguments);
+    const timings = await this.collectFiles(this.servers, "timing");
+    const exitCode = await this.runStep(
+      "check-shard",
+      [...stepArguments, `--timings=${timings.join(",")}`, "--report=city-report.json"],
+      { stdout: fs.openSync("city-report.txt", "w"), expectedCodes: [0, 1] },
+    );
+    if (fs.statSync("city-report.json").size === 0) throw new Error("check-shard wrote no report");
+    await this.exchange.uploadFile("city-report.json");
+    await this.exchange.uploadFile("city-report.txt");
+    await this.publishText("city-report.code", `${exitCode}`);
   }
 
   // Relays the barriers of `rehearse bots` to the coordinator.
@@ -301,7 +380,18 @@ class Machine {
         ...lossArguments,
       ]),
     ]);
-    await this.exchange.uploadFile(`${name}.history`);
+    await this.publishText(`${name}.finished`, "");
+    // The operator may add to the list of faults until the servers stop.
+    await this.exchange.waitForFile("stop");
+    await Promise.all([
+      this.options.gathersEvidence && this.exchange.uploadFile(`${name}.history`),
+      this.runStep("check-share", [
+        ...this.listPartArguments(),
+        `--share-index=${index}`,
+        `--history=${name}.history`,
+        ...(index === 0 ? this.options.faultArguments : []),
+      ]),
+    ]);
   }
 
   async runOperations() {
@@ -325,31 +415,42 @@ class Machine {
     return JSON.parse(fs.readFileSync("exchange/operations.json", "utf8"));
   }
 
-  async coordinateRun() {
-    const shares = this.options.bots.map((_, index) => ({ name: `bots-${index}` }));
-    // Returns the files' paths on the coordinator.
-    const collectFiles = async (owners, extension) => {
-      for (const { name } of owners) await this.exchange.waitForFile(`${name}.${extension}`);
-      return owners.map(({ name }) => `exchange/${name}.${extension}`);
-    };
-    await collectFiles(this.servers, "pid");
-    await collectFiles(shares, "login.reached");
-    await this.publishText("login.passed", `${Date.now() / 1000}`);
-    await collectFiles(shares, "load.reached");
-    await this.publishText("load.passed", `${Date.now() / 1000 + startDelayS}`);
-    const histories = await collectFiles(shares, "history");
-    const operationsFailures = await this.finishOperations();
-    await this.publishText("stop", "");
-    for (const file of await collectFiles(this.servers, "exits"))
-      process.stderr.write(fs.readFileSync(file));
-    const checkArguments = [
-      `--histories=${histories.join(",")}`,
-      `--dumps=${(await collectFiles(this.selectServers("replica"), "dump")).join(",")}`,
-      `--timings=${(await collectFiles(this.servers, "timing")).join(",")}`,
-      "--report=report.json",
+  // One argument of `nimbara rehearse check` per line, relative to the run's directory.
+  async writeCheckArguments(shares) {
+    const lines = [
+      ...this.options.scenarioArguments,
+      `--histories=${(await this.collectFiles(shares, "history")).join(",")}`,
+      `--dumps=${(await this.collectFiles(this.selectServers("replica"), "dump")).join(",")}`,
+      `--timings=${(await this.collectFiles(this.servers, "timing")).join(",")}`,
       ...this.options.faultArguments,
     ];
-    const exitCode = await this.runStep("check", checkArguments, { expectedCodes: [0, 1] });
+    fs.writeFileSync("check-arguments.txt", `${lines.join("\n")}\n`);
+  }
+
+  async coordinateRun() {
+    const shares = this.options.bots.map((_, index) => ({ name: `bots-${index}` }));
+    const printPhase = (text) => console.error(`[${process.uptime().toFixed(1)} s] ${text}`);
+    await this.collectFiles(this.servers, "pid");
+    printPhase("all servers have started");
+    await this.collectFiles(shares, "login.reached");
+    await this.publishText("login.passed", `${Date.now() / 1000}`);
+    printPhase("the logins start");
+    await this.collectFiles(shares, "load.reached");
+    await this.publishText("load.passed", `${Date.now() / 1000 + startDelayS}`);
+    printPhase("all bots are ready");
+    await this.collectFiles(shares, "finished");
+    const operationsFailures = await this.finishOperations();
+    await this.publishText("stop", "");
+    printPhase("the check starts");
+    for (const file of await this.collectFiles(this.servers, "exits"))
+      process.stderr.write(fs.readFileSync(file));
+    const [codeFile] = await this.collectFiles([{ name: "city-report" }], "code");
+    const exitCode = Number(fs.readFileSync(codeFile, "utf8"));
+    fs.copyFileSync("exchange/city-report.json", "report.json");
+    const table = fs.readFileSync("exchange/city-report.txt");
+    await new Promise((resolve) => process.stdout.write(table, resolve));
+    printPhase("the check has ended");
+    if (this.options.gathersEvidence) await this.writeCheckArguments(shares);
     for (const failure of operationsFailures) console.error(`operations failed: ${failure}`);
     return operationsFailures.length > 0 ? 1 : exitCode;
   }

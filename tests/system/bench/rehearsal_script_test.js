@@ -1,6 +1,6 @@
 // Runs scenarios/rehearsal/run.js for three machines, which are addresses of the loopback network.
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { spawn, spawnSync } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
 import fs from "node:fs";
@@ -17,8 +17,8 @@ fs.writeFileSync(
   `format_version = 1
 name = "machines"
 seed = 1
-run = { duration_s = 6, drain_s = 2 }
-deployment = { simulation_node_count = 2, log_replica_count = 3, gateway_count = 1 }
+run = { duration_s = 6, drain_s = 2, light_bots = true }
+deployment = { shard_count = 2, simulation_node_count = 2, log_replica_count = 3, gateway_count = 1 }
 city = { width_m = 1000, height_m = 1000 }
 objects = { player_character = 8, npc_pedestrian = 200 }
 cohorts = [{ name = "players", player_count = 8, spawn_zone = "city" }]
@@ -37,7 +37,9 @@ async function runMachine(host, secret = "secret") {
       scenarioFile,
       path.join(directory, `${host}-${secret}`),
       `--host=${host}`,
-      `--replicas=${first},${second},${third}`,
+      "--shard-count=2",
+      "--gather",
+      `--replicas=${first},${second},${third},${first},${second},${third}`,
       `--gateways=${second}`,
       `--nodes=${third},${third}`,
       `--bots=${first},${second}`,
@@ -62,6 +64,22 @@ const operationsFile = path.join(directory, `${first}-secret/exchange/operations
 assert.deepEqual(JSON.parse(fs.readFileSync(operationsFile)), []);
 assert.notDeepEqual(fs.readdirSync(path.join(directory, `${third}-secret/backups`)), []);
 for (const promise of ["P2", "P3", "P7"]) assert.notEqual(report.promises[promise], "violated");
-assert.equal(Object.keys(report.processes).length, 6);
+assert.equal(Object.keys(report.processes).length, 9);
 assert.ok(report.metrics.client_to_node_move_p50_ms > 0);
 assert.ok("gateway_to_client_p50_ms" in report.processes["gateway-0"]);
+
+// One process must find the same in the gathered evidence.
+const cwd = path.join(directory, `${first}-secret`);
+const checkArguments = fs.readFileSync(path.join(cwd, "check-arguments.txt"), "utf8").split("\n");
+spawnSync(
+  path.resolve(process.argv[2]),
+  ["rehearse", "check", ...checkArguments.filter(Boolean), "--report=gathered.json"],
+  { cwd },
+);
+const expectedReport = JSON.parse(fs.readFileSync(path.join(cwd, "gathered.json")));
+assert.deepEqual(report.promises, expectedReport.promises);
+assert.deepEqual(report.action_classes, expectedReport.action_classes);
+assert.deepEqual(Object.keys(report.metrics), Object.keys(expectedReport.metrics));
+for (const [name, expected] of Object.entries(expectedReport.metrics)) {
+  assert.ok(Math.abs(report.metrics[name] - expected) <= 1e-9 * Math.abs(expected), name);
+}
