@@ -131,3 +131,58 @@ run once on 2 of those cores. None failed because of an election or a takeover.
 
 A wrong guess: stalls of 6 s after a gateway's crash under ASan looked like a defect of the switch policy.
 The bots' decode lag p99 was 5.6 s: their one thread got 0.17 cores, and it sends before it decodes.
+
+## One job graph and unity builds: 1,400 files
+
+`.ci/run` took 51 minutes. Its stages ran in series, the first failure hid the others, and the tests of real processes
+left the cores idle while they waited. The figures are from one run each, on 32 cores at a load average of 30 to 50.
+
+### Compile time
+
+User CPU seconds, at `-O2`:
+
+| Option | Six files of `src/log/feed` | Four of `tests/simulator` |
+|---|---|---|
+| Library headers precompiled, as before | 40.7 | 48.1 |
+| The generated headers too | 31.4 | 38.2 |
+| One translation unit | 16.4 | 24.5 |
+| Both | 15.5 | 18.9 |
+
+Chosen: both. The objects of a release build fell from 1,404 to 394, and the sum of their wall times from 12,535 to 5,831 s;
+the whole build took 3,600 CPU seconds. An edit of one file now costs its group, typically 15 to 20 s instead of 3 to 14.
+
+| Option | Result |
+|---|---|
+| CMake's `UNITY_BUILD` | Rejected. It includes absolute paths, so checkouts would share no objects, and a new file shifts the batches, which makes unrelated files collide. |
+| One group per directory | Rejected. An edit in `tests/simulator` would compile 67 files in series. |
+| Groups by a hash of the name | Chosen. 37 files conflicted with another of their group, and are compiled alone. |
+| Unity builds only in CI | Rejected. Authors would first see a collision there. |
+
+A file-local name can also hide or overload another without an error. A textual search for such names excluded the
+suspect files, and the simulator's logs of nine seeds were identical with and without groups. No check guards new code.
+
+Three faults of sharing ccache appeared:
+
+- ccache hashes the precompiled header, and GCC's differs between two compilations. Checkouts that built it at the same time
+  would share no objects, so a lock serializes them.
+- A checkout that had an older precompiled header hashed that one too when it built the new one. A second checkout then
+  missed 196 of 348 objects. The old file is now removed first.
+- An edit between ccache's hashing and the compilation stored the new object under the old key. Waiting for a job slot
+  widens that interval, so the compilation now fails instead.
+
+### The graph
+
+| Option | Result |
+|---|---|
+| Make's job server | Debian's Ninja and ctest don't join it, and a killed job loses its token. File locks also serve several checkouts. |
+| One ctest process per preset | Each ends with a few long tests on an idle machine. One process now gets the tests of all presets, with the same cores per test. |
+| Background work beside the timing tests | Not tried. Idle priority does not protect caches or a sibling hardware thread. |
+| One Clang build for ASan and the fuzzer | Not done. Coverage instrumentation would slow every ASan test in every run, and GCC's sanitizers would no longer check the code. The fuzzer's build now uses idle time. |
+| A precompiled header for clang-tidy | Rejected. With groups, it is the only check that finds a missing include. Its passes are cached by the contents of all inputs instead; checking 1,361 cached files takes 12 s on 4 cores. |
+| Idle priority for `make affected` | On a machine that others kept busy, clang-tidy took 108 s for three files. It uses `nice`. |
+
+The old commands and the new plan selected the same 4,618 release tests, and the same 675 of TSan's directories. With a
+stub project, a fault in each stage failed the run and appeared in the summary, as did a crash, a hang, a missing executable and
+a race report of a passing test.
+
+Three scripts whose verdicts depended on the load became `HandlerWaitTest` and `AbandonedDialTest`. Each fails without its fix.

@@ -52,16 +52,20 @@ const listConfigurations = (directory) =>
     .filter((file) => fs.existsSync(file))
     .concat(directory.length > process.cwd().length ? listConfigurations(path.dirname(directory)) : []);
 
+/** @type {Map<string, string>} By path. */
+const systemHashes = new Map();
+
 /**
  * @param {string} file
- * @param {Map<string, string>} contentHashes A cache, by path.
+ * @param {Map<string, string>} projectHashes A cache for the project's files, by path.
  * @returns {string | undefined} The path of the entry, or nothing for a file without a compile command.
  */
-function getCacheEntry(file, contentHashes) {
+function getCacheEntry(file, projectHashes) {
   if (!dependencies.has(file)) return undefined;
   const inputs = [...listConfigurations(path.dirname(file)), ...dependencies.get(file)].map((input) => {
-    if (!contentHashes.has(input)) contentHashes.set(input, computeHash(fs.readFileSync(input)));
-    return [input, contentHashes.get(input)];
+    const hashes = input.startsWith(process.cwd()) ? projectHashes : systemHashes;
+    if (!hashes.has(input)) hashes.set(input, computeHash(fs.readFileSync(input)));
+    return [input, hashes.get(input)];
   });
   const key = JSON.stringify([version, commands.filter((command) => command.file === file), inputs]);
   return path.join(cacheDirectory, computeHash(key.replaceAll(process.cwd(), "")));
@@ -81,10 +85,10 @@ async function checkFile(file, entry) {
   if (entry && entry === getCacheEntry(file, new Map())) fs.writeFileSync(entry, "");
 }
 
-const contentHashes = new Map();
+const projectHashes = new Map();
 const jobs = [];
 for (const file of files) {
-  const entry = getCacheEntry(file, contentHashes);
+  const entry = getCacheEntry(file, projectHashes);
   if (entry && fs.existsSync(entry)) fs.utimesSync(entry, new Date(), new Date());
   else jobs.push({ file, entry });
 }
