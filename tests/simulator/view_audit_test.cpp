@@ -75,6 +75,8 @@ TEST(SimulatedViewTest, WithoutAFaultOnlyLaterFramesAreIncompleteAndOnlyBriefly)
     std::map<ObjectId, Instant> start_times;  // By character, while its view is incomplete.
     SimulatedCity city(seed, world.get_record(),
                        {.node_count = shard_count + 1, .gateway_worker_count = 3});
+    // Until shortly after the leaders have linked, every view is rightly marked as incomplete.
+    city.cluster.run_for(1s);
     const RandomWorkload workload(city, world);
     std::size_t first_frame_count = 0;
     for (const SimulatedCity::Player& player : city.players) {
