@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "tests/simulator/scripted_city.h"
 
 namespace nimbara {
@@ -62,12 +60,10 @@ Duration measure_logins(std::size_t player_count) {
   return city.cluster.get_scheduler().get_time() - start_time;
 }
 
-// Expected to fail: a known issue of README.md. Costly messages stand in for 10,000 players. No
-// login is refused or queued, so the last one waits for the leader's work on all others.
-TEST(SimultaneousLoginTest, KnownDefectLoginsAtABusyLeaderExceedFiveSeconds) {
+// Costly messages stand in for 10,000 players.
+TEST(SimultaneousLoginTest, LoginsAtABusyLeaderTakeUnderFiveSeconds) {
   EXPECT_LT(measure_logins(/*player_count=*/6), 5s);
-  const Duration duration = measure_logins(/*player_count=*/121);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration, 5s), "duration");
+  EXPECT_LT(measure_logins(/*player_count=*/121), 5s);
 }
 
 }  // namespace
