@@ -61,6 +61,7 @@ void TargetLocator::handle_query(ConnectionId connection, ShardId source,
 void TargetLocator::handle_answer(ShardId source, const proto::LocationAnswer& answer) {
   for (const proto::LocateReply& reply : answer.locations()) {
     const ObjectId target{reply.object()};
+    queries_.remove_request({target, source});
     const auto lookup = lookups_.find(target);
     if (lookup == lookups_.end()) continue;
     const ShardId shard{reply.shard()};
@@ -76,18 +77,24 @@ void TargetLocator::handle_answer(ShardId source, const proto::LocationAnswer& a
 }
 
 Instant TargetLocator::poll() {
-  if (query_times_.empty()) return Instant::max();
+  if (query_times_.empty() && queries_.get_request_count() == 0) return Instant::max();
   const Instant now = environment_.get_time();
   const auto get_query_time = [&] {
     return query_times_.empty() ? Instant::max() : query_times_.begin()->first;
   };
-  Queries queries;
   for (int count = 0; count < max_target_count_per_poll && get_query_time() <= now; ++count) {
-    add_queries(query_times_.begin()->second, now, queries);
+    add_queries(query_times_.begin()->second, now);
   }
-  queries.erase(own_shard_);
-  for (auto& [shard, message] : queries) links_.send(shard, std::move(message));
-  return get_query_time();
+  std::map<ShardId, proto::ShardMessage> messages;
+  for (const auto& due : queries_.take_due_requests(now)) {
+    if (const ObjectId target = due.key.first; lookups_.contains(target)) {
+      messages[due.destination].mutable_location_query()->add_objects(to_number(target));
+    } else {
+      queries_.remove_request(due.key);
+    }
+  }
+  for (auto& [shard, message] : messages) links_.send(shard, std::move(message));
+  return std::min(get_query_time(), queries_.get_deadline());
 }
 
 void TargetLocator::add_waits(proto::Status& status) const {
@@ -105,7 +112,7 @@ ObjectLocation TargetLocator::find_next_location(ObjectId target) const {
                                                  : authority_.locate_object(target);
 }
 
-void TargetLocator::add_queries(ObjectId target, Instant now, Queries& queries) {
+void TargetLocator::add_queries(ObjectId target, Instant now) {
   if (!authority_.get_store().get_message_table().has_target(target)) return erase_lookup(target);
   const ObjectLocation location = find_next_location(target);
   if (!location.shard) {
@@ -119,9 +126,12 @@ void TargetLocator::add_queries(ObjectId target, Instant now, Queries& queries) 
       age < city_query_delay
           ? std::vector{lookup.latest.shard.value_or(own_shard_)}
           : find_nearby_districts(*authority_.get_metadata().definition, whole_area, 0);
-  for (const ShardId shard : shards)
-    queries[shard].mutable_location_query()->add_objects(to_number(target));
-  schedule_query(target, now + get_query_interval(age, lookups_.size()));
+  for (const ShardId shard : shards) {
+    if (shard != own_shard_) queries_.add_request({target, shard}, shard);
+  }
+  const Duration interval = get_query_interval(age, lookups_.size());
+  schedule_query(target,
+                 now + (age < city_query_delay ? interval : std::max(interval, city_query_delay)));
 }
 
 void TargetLocator::schedule_query(ObjectId target, Instant time) {

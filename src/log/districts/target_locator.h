@@ -26,6 +26,7 @@ class TargetLocator {
   [[nodiscard]] proto::LocateReply describe_location(ObjectId id) const;
   void handle_query(ConnectionId connection, ShardId source, const proto::LocationQuery& query);
   void handle_answer(ShardId source, const proto::LocationAnswer& answer);
+  void restart_destination(ShardId shard) { queries_.restart_destination(shard); }
   [[nodiscard]] Instant poll();
   // Counts each unfinished lookup as a waiting outbox entry.
   void add_waits(proto::Status& status) const;
@@ -36,11 +37,11 @@ class TargetLocator {
     Instant start_time;
     Instant query_time;
   };
-  using Queries = std::map<ShardId, proto::ShardMessage>;
+  using Query = std::pair<ObjectId, ShardId>;
 
   // Returns no shard unless `target` may be in another one.
   [[nodiscard]] ObjectLocation find_next_location(ObjectId target) const;
-  void add_queries(ObjectId target, Instant now, Queries& queries);
+  void add_queries(ObjectId target, Instant now);
   void schedule_query(ObjectId target, Instant time);
   void erase_lookup(ObjectId target);
 
@@ -50,6 +51,8 @@ class TargetLocator {
   ShardId own_shard_{authority_.get_metadata().definition->shard()};
   HashMap<ObjectId, Lookup> lookups_;
   std::set<std::pair<Instant, ObjectId>> query_times_;
+  // A shard is asked about a target again only after its answer.
+  RequestTracker<Query> queries_ = links_.make_request_tracker<Query>();
   Routes routes_;
 };
 

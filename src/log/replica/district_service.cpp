@@ -93,6 +93,7 @@ void DistrictService::handle_link_message(ConnectionId connection, std::string_v
     targets_.report_leader_change();
     queries_.restart_destination(shard);
     pool_.restart_destination(shard);
+    locator_.restart_destination(shard);
     barriers_.restart_destination(shard);
     sequencer_.restart_destination(shard);
     world_fields_.restart_destination(shard);
