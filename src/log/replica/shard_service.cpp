@@ -214,8 +214,9 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
   // The events of Raft and of the disk, which cause most polls, give the components no work.
   [[nodiscard]] Instant poll_leader() {
     const Instant now = environment_.get_time();
-    // Gateways wait for their snapshots in turn.
-    if (feed_.is_sending_large_snapshot()) peer_loss_monitor_.record_contact(Role::gateway);
+    // Gateways wait for their snapshots in turn, and their probes behind their earlier requests.
+    if (feed_.is_sending_large_snapshot() || !requests_.is_empty())
+      peer_loss_monitor_.record_contact(Role::gateway);
     peer_loss_monitor_.poll(leader_->get_districts().get_links(), now);
     if (now >= leader_poll_time_) leader_poll_time_ = leader_->poll(now);
     return leader_poll_time_;
