@@ -16,6 +16,10 @@ void heal_stages(SimulatedHost& host) {
   for (const char* name : replica_stage_names) host.get_stage(name).resume();
 }
 
+void set_work_cost(SimulatedHost& host, Duration cost) {
+  host.clock_read_duration = host.receive_duration = cost;
+}
+
 }  // namespace
 
 FaultInjector::FaultInjector(SimulatedCity& city)
@@ -30,7 +34,7 @@ void FaultInjector::inject_fault() {
   if (city_.list_shards().size() > 1 && draw_chance(4)) {
     return draw_chance(3) ? stop_shard() : partition_shards();
   }
-  switch (scheduler_.draw_number() % 21) {
+  switch (scheduler_.draw_number() % 22) {
     case 0:
     case 1:
       return kill_server();
@@ -68,6 +72,8 @@ void FaultInjector::inject_fault() {
       return delay_stage();
     case 19:
       return fail_leadership_transfer();
+    case 20:
+      return limit_leader_cpu();
     default:
       SimulatedHost& host = draw_server();
       describe_fault("step the wall clock of", host);
@@ -86,6 +92,7 @@ void FaultInjector::heal() {
   }
   for (const Replica& replica : city_.replicas) {
     replica.disk->clear_faults();
+    set_work_cost(*replica.host, {});
     heal_stages(*replica.host);
   }
 }
@@ -173,6 +180,22 @@ void FaultInjector::start_slow_episode() {
   fault.apply_to(host);
   scheduler_.schedule(scheduler_.get_time() + scheduler_.draw_duration(1s, 6s),
                       [&host] { SlowFault{}.apply_to(host); });
+}
+
+// The leader's work takes up to several times its CPU time, so requests queue up. If its followers
+// are as slow, no transfer ends that.
+void FaultInjector::limit_leader_cpu() {
+  const ShardId shard = draw_shard();
+  Replica* leader = city_.find_leader(shard);
+  const Duration cost = scheduler_.draw_duration(200us, 3ms);
+  const Instant end_time = scheduler_.get_time() + scheduler_.draw_duration(1s, 6s);
+  for (const Replica* replica :
+       leader != nullptr && draw_chance(2) ? std::vector{leader} : list_replicas(shard)) {
+    describe_fault(fmt::format("limit the CPU ({} us per operation) of", cost / 1us),
+                   *replica->host);
+    set_work_cost(*replica->host, cost);
+    scheduler_.schedule(end_time, [replica] { set_work_cost(*replica->host, {}); });
+  }
 }
 
 // Stops a replica at one of its next writes, syncs or renames.

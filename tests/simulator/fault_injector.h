@@ -34,6 +34,7 @@ class FaultInjector {
   void partition_network();
   void slow_down_server();
   void start_slow_episode();
+  void limit_leader_cpu();
   void fail_disk();
   void lose_disk();
   void change_membership();
