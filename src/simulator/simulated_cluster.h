@@ -178,6 +178,13 @@ class SimulatedHost final : public Environment, public BusyReporter, public Stag
 // healed or the connection times out.
 class SimulatedNetwork {
  public:
+  struct SentMessage {
+    const SimulatedHost& sender;  // Both are machines.
+    const SimulatedHost& receiver;
+    bool is_from_dialler = false;
+    std::string_view bytes;
+  };
+
   explicit SimulatedNetwork(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   void add_host(SimulatedHost& host) { hosts_[host.get_address()] = &host; }
@@ -203,6 +210,8 @@ class SimulatedNetwork {
   void adopt_connection(ConnectionId connection, SimulatedHost& reader);
   [[nodiscard]] std::size_t get_queued_byte_count(ConnectionId connection) const;
   [[nodiscard]] std::size_t get_partial_byte_count(ConnectionId connection) const;
+
+  std::function<void(const SentMessage&)> observe_message;  // Optional.
 
  private:
   struct Packet {

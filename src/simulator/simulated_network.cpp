@@ -69,6 +69,10 @@ ConnectionId SimulatedNetwork::dial(SimulatedHost& host, const std::string& addr
 void SimulatedNetwork::send(ConnectionId connection, std::string message) {
   Endpoint* endpoint = find_endpoint(connection);
   if (endpoint == nullptr || !endpoint->is_open || !endpoint->is_established) return;
+  if (const Endpoint* peer = observe_message ? find_endpoint(get_peer(connection)) : nullptr) {
+    observe_message({*endpoint->host, *peer->host,
+                     /*is_from_dialler=*/connection < get_peer(connection), message});
+  }
   endpoint->unread_byte_count += message.size();
   transmit(connection, {Packet::Type::data, std::move(message)});
 }
