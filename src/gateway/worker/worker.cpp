@@ -147,10 +147,12 @@ void Worker::run_rounds() {
     is_obsolete ? rounds_.abort_round() : rounds_.resume_round();
     if (rounds_.is_suspended()) return;
     dispatch_deferred_events();
+  } else {
+    // Not after a resumed round: the timers of an overloaded worker would never run.
+    publications_.take_backlog(rounds_.get_round_duration());
   }
   context_.load.session_count =
       exchange_.count_sessions() - channel_.session_count + connections_.count_sessions();
-  publications_.take_backlog(rounds_.get_round_duration());
   while (publications_.has_backlog()) {
     std::optional<Round> round = publications_.install_publication(context_.environment.get_time());
     if (round) rounds_.start_round(std::move(round), /*holds_frames=*/publications_.has_round());

@@ -166,6 +166,18 @@ TEST_F(GatewayWorkersTest, OverloadedWorkerMergesRoundsAndStaysCurrent) {
   EXPECT_LE(max_lag, 3U);
 }
 
+// Each round is suspended for inputs, and the next one is due when it ends.
+TEST_F(GatewayWorkersTest, OverloadedWorkerStillRunsItsTimers) {
+  get_log().sends_move_deadlines = true;
+  start_threaded_gateway({.hello_timeout = 1s});
+  log_in_crowds();
+  gateway_->send_duration = 8ms;
+  cluster_.run_for(1s);
+  const ScriptedClient& client = start_script({});
+  cluster_.run_for(2s);
+  EXPECT_THAT(client.last_message.close().detail(), HasSubstr("no hello before the timeout"));
+}
+
 TEST_F(GatewayWorkersTest, MovesOfAllWorkersAndTheProbeShareThreeMessagesPerSlot) {
   constexpr std::size_t slot_count = 100;
   get_log().sends_move_deadlines = true;
