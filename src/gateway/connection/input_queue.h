@@ -17,8 +17,7 @@ namespace nimbara::gateway {
 inline constexpr std::size_t max_action_byte_count = 16'384;
 
 // For a session's oldest unapplied input. A node keeps an input until it can apply it, and a new
-// leader, map or shard causes a resend at once. The timeouts cover a node's lost connection and a
-// full queue, within a failover's 5 s.
+// leader, map or shard or a DroppedInputs causes a resend at once. The timeouts cover a full queue.
 inline constexpr RequestPolicy input_request_policy{
     .credit_count = 1, .initial_timeout = 250ms, .max_timeout = 1s};
 

@@ -81,6 +81,8 @@ class ShardLinks {
   // This leader, its gateways and its nodes dial that shard at the addresses of `district` until
   // the next change of the definition.
   void install_addresses(const proto::District& district);
+  // Sends to every connected gateway or node of this leader that has one of `roles`.
+  void send_to_peers(std::initializer_list<Role> roles, const proto::FromReplica& message);
   [[nodiscard]] Instant poll();
   void close_links() {
     pool_.close_links();
@@ -106,7 +108,6 @@ class ShardLinks {
   void handle_report(ShardId source, const proto::ReachabilityReport& report);
   [[nodiscard]] std::vector<ShardId> collect_silent_shards() const;
   void report_missing_imports();
-  void send_to_peers(std::initializer_list<Role> roles, const proto::FromReplica& message);
   void check_links(Instant now);
 
   Environment& environment_;

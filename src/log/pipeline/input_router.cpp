@@ -44,7 +44,10 @@ std::optional<proto::FromReplica> InputRouter::route_inputs(proto::Inputs& input
 void InputRouter::route_returned_inputs(SessionId former_owner, proto::Inputs& inputs) {
   const auto handoffs = returned_inputs_.find(former_owner);
   for (proto::Input& input : *inputs.mutable_inputs()) {
-    if (input.return_count() >= max_input_return_count) continue;
+    if (input.return_count() >= max_input_return_count) {
+      if (!input.has_move()) characters_with_dropped_inputs_.insert(ObjectId{input.character()});
+      continue;
+    }
     input.set_return_count(input.return_count() + 1);
     if (handoffs == returned_inputs_.end()) {
       route_input(std::move(input));
@@ -119,7 +122,10 @@ void InputRouter::flush_inputs(Instant now) {
   });
   if (clock_.get_offset() != published_clock_offset_) publish_schedule();
   const std::vector<SessionId> changed_sessions = sessions_.take_attachment_changes();
-  for (const SessionId session : changed_sessions) publish_link(session);
+  for (const SessionId session : changed_sessions) {
+    publish_link(session);
+    record_attachment(session);
+  }
   const std::size_t byte_count = resolved_inputs_.ByteSizeLong();
   if (byte_count == 0 && changed_sessions.empty()) return;
   RouteUpdate update{.inputs = std::exchange(resolved_inputs_, {})};
@@ -127,6 +133,23 @@ void InputRouter::flush_inputs(Instant now) {
     set_route(character, update);
   }
   relay_.send_message(std::move(update), byte_count);
+}
+
+// The former connection of a node may have lost inputs, and the node discards its backlog.
+void InputRouter::record_attachment(SessionId session) {
+  if (authority_.find_open_session(session) == nullptr) attached_sessions_.erase(session);
+  if (!sessions_.is_attached(session) || attached_sessions_.insert(session).second) return;
+  for (const auto& [character, owner] : routes_) {
+    if (owner == session) characters_with_dropped_inputs_.insert(character);
+  }
+}
+
+std::optional<proto::FromReplica> InputRouter::take_drop_notice() {
+  if (characters_with_dropped_inputs_.empty()) return std::nullopt;
+  proto::FromReplica message;
+  for (const ObjectId character : std::exchange(characters_with_dropped_inputs_, {}))
+    message.mutable_dropped_inputs()->add_characters(to_number(character));
+  return message;
 }
 
 std::optional<SessionId> InputRouter::find_new_owner(ObjectId character) const {

@@ -6,6 +6,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "coordinator/coordinator.h"
 #include "log/pipeline/dormant_waker.h"
@@ -42,6 +43,8 @@ class InputRouter {
   void publish_link(SessionId session);
   // Passes the resolved inputs to the relay.
   void flush_inputs(Instant now);
+  // Returns the message for all gateways, if inputs were dropped since the last call.
+  [[nodiscard]] std::optional<proto::FromReplica> take_drop_notice();
 
  private:
   struct ImportedCharacter {
@@ -57,6 +60,7 @@ class InputRouter {
   void set_route(ObjectId character, RouteUpdate& update);
   void update_routes(const ApplyResult& result);
   void publish_schedule();
+  void record_attachment(SessionId session);
 
   const Authority& authority_;
   SessionTable& sessions_;
@@ -73,6 +77,8 @@ class InputRouter {
   std::map<ObjectId, ImportedCharacter> imported_characters_;  // Until their first relayed input.
   // The logins of characters whose Wake is in flight.
   HashMap<ObjectId, proto::Input> waiting_logins_;
+  std::set<SessionId> attached_sessions_;  // The open ones that have attached in this leadership.
+  std::set<ObjectId> characters_with_dropped_inputs_;
 };
 
 }  // namespace nimbara::shard

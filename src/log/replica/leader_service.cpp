@@ -154,6 +154,8 @@ Instant LeaderService::poll(Instant now) {
   const Instant delivery_deadline =
       std::min({growth_.poll(now), sessions_.poll(now), dispatcher_.poll(now)});
   router_.flush_inputs(now);
+  if (const auto notice = router_.take_drop_notice())
+    districts_.get_links().send_to_peers({Role::gateway}, *notice);
   lag_monitor_.poll(now);
   if (now >= coordinator_.get_next_poll_time()) {
     for (const SessionId session : sessions_.collect_sending_sessions())

@@ -107,6 +107,19 @@ TEST_F(SessionTest, UnappliedActionIsRepeatedWithBackoffAndAtOnceForANewLeader) 
   EXPECT_THAT(player.result_sequences, ElementsAre(1));
 }
 
+TEST_F(SessionTest, ResendsDroppedActionsAtOnce) {
+  const Player& player = log_in("ada");
+  get_log().drops_inputs = true;
+  send_actions(player, 2);
+  cluster_.run_for(20ms);
+  get_log().drops_inputs = false;
+  proto::FromReplica message;
+  message.mutable_dropped_inputs()->add_characters(to_number(player.get_client().get_character()));
+  get_log().broadcast_message(message);
+  cluster_.run_for(150ms);
+  EXPECT_THAT(player.result_sequences, ElementsAre(1, 2));
+}
+
 TEST_F(SessionTest, RefusesActionsAboveRateLimitAtOnce) {
   const Player& player = log_in("ada");
   consume_burst(player);

@@ -103,6 +103,23 @@ TEST_F(RoutingTest, ReturnedInputIsDroppedAtTheLimit) {
   EXPECT_THAT(take_replies(east), ElementsAre(has_fields("inputs { inputs { return_count: 4 } }")));
 }
 
+TEST_F(RoutingTest, GatewaysLearnOfAnActionThatIsDroppedAtTheLimit) {
+  send_text(west, "inputs { inputs { character: 5 return_count: 4 action {} } }");
+  EXPECT_THAT(take_replies(gateway), ElementsAre(has_fields("dropped_inputs { characters: 5 }")));
+}
+
+TEST_F(RoutingTest, GatewaysLearnOfTheInputsOfANodeThatAttachesAgainToTheSameLeader) {
+  change_term();
+  send_text(gateway, "inputs { inputs { character: 5 } inputs { character: 1 } }");
+  take_replies(gateway);
+  send_text(east, "attach { session: 3 }");
+  EXPECT_THAT(take_replies(gateway), IsEmpty());
+  send_text(connect_peer(Role::simulation), "attach { session: 3 }");
+  const std::vector<proto::FromReplica> replies = take_replies(gateway);
+  ASSERT_EQ(replies.size(), 1U);
+  EXPECT_THAT(replies[0].dropped_inputs().characters(), ElementsAre(5));
+}
+
 TEST_F(RoutingTest, BoundedQueueWaitsForTheOwnerToAttach) {
   change_term();
   for (int index = 0; index <= max_queued_input_count; ++index) {
