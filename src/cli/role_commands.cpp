@@ -15,6 +15,7 @@
 #include "net/token_secret_watcher.h"
 #include "net/usable_cpus.h"
 #include "operations/launcher/join_token.h"
+#include "operations/launcher/token_secret_check.h"
 #include "operations/map/game_page.h"
 #include "protocol/codec/addresses.h"
 #include "simulation/node/simulation_node.h"
@@ -172,6 +173,8 @@ void run_gateway(const GatewayArguments& arguments) {
   const GamePageOptions page_options = get_game_page_options(arguments);
   const auto [replica_addresses, credentials, other_shards] =
       load_access(arguments.access, Role::gateway);
+  exit_on_termination_signals();
+  require_current_token_secret(replica_addresses, credentials, arguments.access.dial_overrides);
   std::function<std::string()> get_token_secret;
   if (arguments.access.join_token.empty()) {
     get_token_secret =

@@ -116,6 +116,19 @@ void Administration::handle_drain_acknowledgement(SessionId session) {
   std::erase_if(pending_drains_, [](const PendingDrain& drain) { return drain.sessions.empty(); });
 }
 
+void Administration::handle_token_secret_fingerprint(ConnectionId connection, Role role,
+                                                     std::uint64_t fingerprint) {
+  if (role == Role::administrator) {
+    token_secret_fingerprint_ = fingerprint;
+    fingerprint_connection_ = connection;
+  }
+  proto::FromReplica reply;
+  reply.set_is_token_secret_outdated(fingerprint_connection_ &&
+                                     peers_.find_peer(*fingerprint_connection_) != nullptr &&
+                                     fingerprint != token_secret_fingerprint_);
+  peers_.send(connection, reply);
+}
+
 void Administration::handle_applied(const proto::Record& record, const ApplyResult& result) {
   if (pending_proposals_.empty() || !is_administrative(record) ||
       pending_proposals_.front().record != serialize_without_times(record)) {

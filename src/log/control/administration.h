@@ -31,6 +31,9 @@ class Administration {
                             const coordinator::Coordinator& coordinator);
   // Repeats the reply to a drain request once all its sessions have acknowledged it.
   void handle_drain_acknowledgement(SessionId session);
+  // Remembers an administrator's, and tells a gateway whether its own differs from that.
+  void handle_token_secret_fingerprint(ConnectionId connection, Role role,
+                                       std::uint64_t fingerprint);
   void handle_applied(const proto::Record& record, const ApplyResult& result);
 
  private:
@@ -59,6 +62,9 @@ class Administration {
   std::vector<PendingDrain> pending_drains_;
   // Those that were told to drain. Their heartbeats show it only a round trip later.
   std::set<SessionId> drained_sessions_;
+  // The console's. It counts while that connection is open.
+  std::uint64_t token_secret_fingerprint_ = 0;
+  std::optional<ConnectionId> fingerprint_connection_;
 };
 
 }  // namespace nimbara::shard

@@ -133,6 +133,11 @@ void LeaderService::handle_drain_node(const Request& request) {
                                        coordinator_);
 }
 
+void LeaderService::handle_token_secret_fingerprint(const Request& request) {
+  administration_.handle_token_secret_fingerprint(request.connection, request.role,
+                                                  request.message.token_secret_fingerprint());
+}
+
 void LeaderService::handle_disconnect(ConnectionId connection) {
   coordinator_.handle_disconnect(sessions_.get_session(connection));
   sessions_.handle_disconnect(connection);

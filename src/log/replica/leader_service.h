@@ -38,6 +38,7 @@ class LeaderService {
   void handle_grant_receipt(const Request& request);
   void handle_message_request(const Request& request);
   void handle_drain_node(const Request& request);
+  void handle_token_secret_fingerprint(const Request& request);
   // Returns false, and refuses the connection, if too many proposed bytes are unapplied.
   [[nodiscard]] bool admit_proposal(ConnectionId connection);
 

@@ -61,6 +61,8 @@ constexpr RequestType request_types[]{
      Admission::as_proposal},
     {kRowRequest, administrators, &LeaderService::handle_row_request},
     {kDrainNode, administrators | nodes, &LeaderService::handle_drain_node},
+    {kTokenSecretFingerprint, administrators | gateways,
+     &LeaderService::handle_token_secret_fingerprint},
 
     {kAttach, nodes, &DistrictService::handle_attach, Admission::as_proposal},
     {kTargetRequest, nodes, &DistrictService::handle_target_request},

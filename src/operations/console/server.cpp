@@ -10,6 +10,7 @@
 #include "operations/console/eraser.h"
 #include "operations/console/outcome_reader.h"
 #include "operations/console/request_limiter.h"
+#include "operations/launcher/token_secret_check.h"
 #include "operations/map/assets.h"
 
 namespace nimbara::console {
@@ -105,6 +106,8 @@ class Server::Implementation {
                  sender_,
                  options.read_token_secret,
                  options.gateway_addresses},
+        announcer_(options.credentials, options.read_token_secret,
+                   [this] { return city_.list_replica_addresses().at(0); }),
         server_(options.listen_address,
                 [this](const HttpRequest& request) { return route_request(request); },
                 {.accepts_any_host = true,
@@ -186,6 +189,7 @@ class Server::Implementation {
   OutcomeReader outcomes_;
   Backend backend_;
   Eraser eraser_{backend_.history, city_, operations_, sender_};
+  TokenSecretAnnouncer announcer_;
   RequestLimiter limiter_;
   HttpServer server_;
   std::string url_;

@@ -1,2 +1,2 @@
-nimbara_add_library(launcher nimbara_coordinator nimbara_log_client nimbara_log_store
+nimbara_add_library(launcher nimbara_assets nimbara_coordinator nimbara_log_client nimbara_log_store
   nimbara_net tomlplusplus::tomlplusplus)

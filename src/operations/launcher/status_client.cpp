@@ -11,6 +11,7 @@ namespace {
 
 struct Query {
   proto::ToReplica request;
+  std::optional<proto::FromReplica::TypeCase> reply_type;
   std::promise<proto::FromReplica> answer;
   std::promise<void> acknowledgement;  // By the node, of a forwarded DrainNode.
   bool is_sent = false;
@@ -40,6 +41,7 @@ class StatusProcess final : public Process {
     if (forwarded_drain_ && message->has_drain_node()) {
       return std::exchange(forwarded_drain_, nullptr)->acknowledgement.set_value();
     }
+    if (query_ && query_->reply_type && query_->reply_type != message->type_case()) return;
     is_awaiting_answer_ = false;
     if (query_ && query_->is_sent) {
       const proto::DrainNode& drain = message->drain_node();
@@ -73,8 +75,9 @@ class StatusProcess final : public Process {
 
 struct StatusClient::State {
   State(const std::vector<std::string>& replica_addresses, const net::Credentials& credentials,
-        std::optional<ShardId> expected_shard)
-      : host(loop.add_host({.credentials = credentials})),
+        std::optional<ShardId> expected_shard,
+        const std::map<std::string, std::string>& dial_overrides)
+      : host(loop.add_host({.credentials = credentials, .dial_overrides = dial_overrides})),
         process(host, replica_addresses, expected_shard) {
     host.start(process);
     thread = std::jthread([this] { loop.run(); });
@@ -89,14 +92,18 @@ struct StatusClient::State {
 
 StatusClient::StatusClient(const std::vector<std::string>& replica_addresses,
                            const net::Credentials& credentials,
-                           std::optional<ShardId> expected_shard)
-    : state_(std::make_unique<State>(replica_addresses, credentials, expected_shard)) {}
+                           std::optional<ShardId> expected_shard,
+                           const std::map<std::string, std::string>& dial_overrides)
+    : state_(std::make_unique<State>(replica_addresses, credentials, expected_shard,
+                                     dial_overrides)) {}
 
 StatusClient::~StatusClient() { state_->loop.request_shutdown(); }
 
-std::optional<proto::FromReplica> StatusClient::send_request(proto::ToReplica request,
-                                                             Duration timeout) {
-  const auto query = std::make_shared<Query>(Query{.request = std::move(request)});
+std::optional<proto::FromReplica> StatusClient::send_request(
+    proto::ToReplica request, Duration timeout,
+    std::optional<proto::FromReplica::TypeCase> reply_type) {
+  const auto query =
+      std::make_shared<Query>(Query{.request = std::move(request), .reply_type = reply_type});
   state_->last_query = query;
   std::future<proto::FromReplica> answer = query->answer.get_future();
   state_->loop.post([state = state_.get(), query] {

@@ -1,6 +1,7 @@
 // Blocking requests of an administrator to the log leader.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -17,7 +18,8 @@ class StatusClient {
  public:
   StatusClient(const std::vector<std::string>& replica_addresses,
                const net::Credentials& credentials,
-               std::optional<ShardId> expected_shard = std::nullopt);
+               std::optional<ShardId> expected_shard = std::nullopt,
+               const std::map<std::string, std::string>& dial_overrides = {});
   ~StatusClient();
 
   // These return the leader's answer, or no value if no leader answers within `timeout`. Calls must
@@ -34,9 +36,11 @@ class StatusClient {
   // Call it after an accepted drain_node, which only forwards the request. Returns whether the node
   // has acknowledged it within `timeout`. Make no other call in between.
   [[nodiscard]] bool wait_for_drain_start(Duration timeout);
-  // For any request that has exactly one reply.
-  [[nodiscard]] std::optional<proto::FromReplica> send_request(proto::ToReplica request,
-                                                               Duration timeout);
+  // For any request that has exactly one reply. A gateway's connection gets other messages too, so
+  // it needs `reply_type`.
+  [[nodiscard]] std::optional<proto::FromReplica> send_request(
+      proto::ToReplica request, Duration timeout,
+      std::optional<proto::FromReplica::TypeCase> reply_type = std::nullopt);
 
  private:
   struct State;
