@@ -29,3 +29,10 @@ states need opposite answers and look the same, and no longer wait helps, becaus
 
 **Cost.** A program that keeps a file open for writing blocks reloads, and `up` names the file. Without a lease a
 reload takes 2 s longer.
+
+## A reader hid the writer
+
+A model that read inotify's manual found that the kernel merges equal successive events. A reader's and a writer's `open` then counted as one, and
+the reader's `close` ended the save. A write now keeps the file incomplete until `IN_CLOSE_WRITE`, whatever the count is. A change of only the
+modification time raises the same event, so it counts only if that time equals the change time, and unchanged contents block nothing.
+A second watch on each file would keep the events apart, but misses a new file. Test: `fixed/world_edits/reader_hides_stalled_save`.

@@ -84,9 +84,13 @@ void WorldWatcher::check_saves(const world::SourceFiles& files) {
   for (const auto& [name, contents] : files) {
     const std::filesystem::path path = directory_ / name;
     saves_.watch_directory(path.parent_path());
+    // Setting only the modification time to the present looks like a write that never ends.
+    const auto checked = checked_files_.find(name);
+    if (checked != checked_files_.end() && checked->second == contents) continue;
     if (saves_.is_being_written(path) && world::has_undetectable_writers(path))
       throw world::IncompleteSave(path.string() + " is still being written");
   }
+  checked_files_ = files;
 }
 
 void WorldWatcher::warn_of_undetectable_writers(const world::SourceFiles& files) {

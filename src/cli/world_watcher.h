@@ -37,6 +37,7 @@ class WorldWatcher {
   // The barrier of a saved edit that is not in effect yet.
   std::optional<world::EditBarrier> barrier_;
   world::SaveMonitor saves_;
+  world::SourceFiles checked_files_;  // The last ones that check_saves has accepted.
   std::set<std::string> warned_paths_;
   std::string last_unavailability_;
   std::map<std::filesystem::path, std::uintmax_t> log_offsets_;

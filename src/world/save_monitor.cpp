@@ -1,8 +1,10 @@
 #include "world/save_monitor.h"
 
 #include <sys/inotify.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 
 namespace nimbara::world {
@@ -12,6 +14,13 @@ namespace fs = std::filesystem;
 
 // After each of these, the name belongs to a complete file or to none.
 constexpr std::uint32_t end_mask = IN_CLOSE_WRITE | IN_DELETE | IN_MOVE;
+
+// A write gives both times the same value, unlike a copy of another file's modification time.
+bool is_last_change_a_write(const fs::path& path) {
+  struct stat status {};
+  return ::stat(path.c_str(), &status) == 0 && status.st_mtim.tv_sec == status.st_ctim.tv_sec &&
+         status.st_mtim.tv_nsec == status.st_ctim.tv_nsec;
+}
 
 }  // namespace
 
@@ -43,13 +52,16 @@ void SaveMonitor::read_events() {
   }
 }
 
+// The kernel merges equal successive events, so the count may lack a writer that a reader preceded.
 // A change of only the file's times is an IN_MODIFY too, but then nobody has it open.
 void SaveMonitor::handle_event(const fs::path& path, std::uint32_t mask) {
   OpenFile& file = open_files_[path];
   if ((mask & IN_OPEN) != 0) ++file.open_count;
   if ((mask & IN_CLOSE_NOWRITE) != 0) --file.open_count;
+  file.open_count = std::max(file.open_count, 0);
   file.is_modified |= (mask & IN_MODIFY) != 0;
-  if (file.open_count <= 0 || (mask & end_mask) != 0) open_files_.erase(path);
+  if ((mask & IN_MODIFY) != 0 && !file.has_writer) file.has_writer = is_last_change_a_write(path);
+  if ((file.open_count == 0 && !file.has_writer) || (mask & end_mask) != 0) open_files_.erase(path);
 }
 
 bool SaveMonitor::is_being_written(const fs::path& path) const {

@@ -25,6 +25,7 @@ class SaveMonitor {
   struct OpenFile {
     int open_count = 0;
     bool is_modified = false;
+    bool has_writer = false;  // Whatever the count is; only IN_CLOSE_WRITE ends that.
   };
 
   void handle_event(const std::filesystem::path& path, std::uint32_t mask);
