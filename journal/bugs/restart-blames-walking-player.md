@@ -36,8 +36,9 @@ The excuse for a gateway's stall had a fault, which the same tester found: a cli
 gateway stopped recording its own calls for that session. A cheat could so avoid `on_movement_violation`. Every call now counts
 (`fixed/game_rules/silent_client_hides_violation`).
 
-## A stalled link to the node (open)
+## A stalled link to the node
 
 An independent model tester stalled the log's messages to a node for 0.3 to 0.4 s, and an honest player got `too_fast` in 4 of 4 stalls. The node
-keeps stepping and the gateway keeps getting updates, so probably neither notices it. No fix was attempted. The node could excuse the moves that
-follow a gap in its leader's messages. `open/clients/node_link_stall_blames_walking_player.js` is expected to fail.
+kept stepping and the gateway kept getting updates, so neither noticed it. The node now excuses the moves that follow 150 ms without a message from
+its leader, which is three heartbeats and less than the 250 ms that a report may be ahead. A client can't cause that silence.
+Test: `fixed/game_rules/node_link_stall_blames_walking_player`.

@@ -166,14 +166,19 @@ void InputProcessor::discount_stall(Duration duration, std::uint32_t clock_rate_
   game_clock_lead_ =
       std::max(Duration{}, game_clock_lead_ + game_duration - context_.step_duration);
   const bool is_unexpected = game_clock_lead_ > max_game_clock_lead;
-  if (is_unexpected) game_clock_lead_ = {};
-  if (!is_unexpected && duration <= 1s) return;
-  const Instant now = context_.environment.get_time();
-  for (auto& [id, controller] : controllers_) {
-    if (is_unexpected) controller.excused_move_count = context_.definition.tick_hz();
-    if (duration > 1s)
-      controller.last_input_time = std::min(now, controller.last_input_time + duration - 1s);
+  if (is_unexpected) {
+    game_clock_lead_ = {};
+    excuse_moves();
   }
+  if (duration <= 1s) return;
+  const Instant now = context_.environment.get_time();
+  for (auto& [id, controller] : controllers_)
+    controller.last_input_time = std::min(now, controller.last_input_time + duration - 1s);
+}
+
+void InputProcessor::excuse_moves() {
+  for (auto& [id, controller] : controllers_)
+    controller.excused_move_count = context_.definition.tick_hz();
 }
 
 // After a change, the unapplied inputs belong to a fenced login.

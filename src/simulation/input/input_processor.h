@@ -61,6 +61,8 @@ class InputProcessor {
   // For a period in which inputs could not arrive.
   // Games have followed `clock_rate_permille` during it.
   void discount_stall(Duration duration, std::uint32_t clock_rate_permille);
+  // A refused report among each character's next second of moves is no violation.
+  void excuse_moves();
 
  private:
   // The next action waits for a party that is in another partition.

@@ -38,6 +38,7 @@ class Partition {
   void adopt_objects(std::vector<Object> objects, const proto::Grant& grant, MoveTable& moves);
   // Both return false if they concern no character of this partition.
   bool handle_input(proto::Input& input);
+  void excuse_moves() { inputs_.excuse_moves(); }
   bool handle_target_reply(const proto::TargetReply& reply);
   // Until the next poll, new actions only queue for their turns.
   void defer_actions() { inputs_.spend_budget(); }

@@ -1,6 +1,12 @@
 #include "simulation/node/session.h"
 
 namespace nimbara::simulation {
+namespace {
+
+// Three heartbeats. A pose report may be 250 ms ahead.
+constexpr Duration max_leader_silence = 150ms;
+
+}  // namespace
 
 Session::Session(Environment& environment, LogLink& link, const WorldClock& clock,
                  GhostFeed& ghost_feed, LevelLoader& levels, const proto::Attached& attached)
@@ -50,6 +56,7 @@ void Session::resume(const proto::Attached& attached) {
 }
 
 void Session::handle_message(proto::FromReplica& message) {
+  excuse_stalled_moves();
   // Steps don't wait for the backlog.
   context_.outbox.raise_saved_sequence(
       Sequence{std::max(message.saved().sequence(), message.heartbeat_reply().saved_sequence())});
@@ -68,6 +75,17 @@ void Session::handle_message(proto::FromReplica& message) {
                                    message.observations().last_recovery());
   }
   inbox_.receive_message(message);
+}
+
+// The leader answers a heartbeat every 50 ms. The reports that a longer silence has held back
+// arrive together, ahead of their characters. Heartbeats pause for a very long round trip.
+void Session::excuse_stalled_moves() {
+  const Instant now = context_.environment.get_time();
+  if (now - std::exchange(last_message_time_, now) <=
+      std::max(max_leader_silence, context_.clock.get_round_trip())) {
+    return;
+  }
+  for (auto& [id, partition] : partitions_) partition.excuse_moves();
 }
 
 void Session::dispatch_message(proto::FromReplica& message) {

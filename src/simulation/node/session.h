@@ -47,6 +47,7 @@ class Session {
   void start_level_load();
   void install_terrain();
   void finish_level_load();
+  void excuse_stalled_moves();
   void finish_script_load();
   void handle_definition(const proto::WorldDefinition& definition);
   void handle_map(const proto::PartitionMap& map);
@@ -68,6 +69,7 @@ class Session {
   GrantReceiver grants_;
   MoveTable arriving_moves_;  // The moves of unknown characters, while a grant is incomplete.
   PartitionId last_script_partition_{};
+  Instant last_message_time_ = context_.environment.get_time();
 };
 
 }  // namespace nimbara::simulation
