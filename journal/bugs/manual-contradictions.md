@@ -61,4 +61,4 @@ added nine passages. A model checked them by reading; the `systemctl` commands w
 | A taken key among over 16 MiB of placements; a crossing of over 4 slots | The promise stays, and the other page states where the system falls short of it. |
 | Area events from 0.25 s before an entry | [Fixed within a district](area-event-before-entry.md), and open between two. |
 | Snapshots above 8 GiB | Page: the promise said "of any size", and now refers to the limit in `limits.md`. The system is unchanged. |
-| Metrics without TLS | Open, and not attempted. A refusal would stop each process that follows the manual of 0.5.0 with `--metrics` on a private network, and TLS there is a new feature. `open/operations/metrics_listen_in_plaintext.js` is expected to fail. |
+| Metrics without TLS | Fixed after 0.6.0, with an upgrade step: the address is refused without a flag. That flag is a separate one, because `--allow-plaintext` would also lift the check of players' and staff's tokens (`fixed/operations/metrics_listen_in_plaintext.js`). |

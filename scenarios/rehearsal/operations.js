@@ -21,7 +21,7 @@ export class Operations {
     this.#executable = executable;
     this.#metricsAddress = metricsAddress;
     this.#servers = [
-      ["console", "city", `--metrics=${metricsAddress}`],
+      ["console", "city", `--metrics=${metricsAddress}`, "--allow-plaintext-metrics"],
       ["backup", "city", "--continuous", "--output=backups"],
     ].map((command) => new SupervisedServer(command[0], [executable, ...command], restartAfterS));
   }

@@ -78,7 +78,7 @@ void add_export_command(CLI::App& app) {
       run_export);
   add_administrator_options(parser, arguments.cluster);
   add_replicas_option(parser, arguments.cluster.access);
-  parser.add_option("-o,--output", arguments.output, "The new database file")->required();
+  add_path_option(parser, "-o,--output", arguments.output, "The new database file")->required();
   add_number_option(parser, "--timeout", arguments.timeout_s, 0.01, 3'600,
                     "Seconds to wait for each shard");
 }

@@ -55,8 +55,7 @@ void add_console_command(CLI::App& app) {
       .add_option("--configuration", arguments.configuration_file,
                   "A file with the [history] and [[webhooks]] tables. Default: cluster.toml")
       ->check(CLI::ExistingFile);
-  add_address_option(parser, "--metrics", arguments.cluster.access.metrics_address,
-                     "Serve /metrics, /healthz and /readyz here");
+  add_metrics_options(parser, arguments.cluster.access);
   add_console_server_options(parser, arguments.server);
 }
 
@@ -76,8 +75,8 @@ void add_backup_command(CLI::App& app) {
   auto [parser, arguments] = add_command(app, "backup", "Back up a running city", run_backup);
   add_administrator_options(parser, arguments.cluster);
   add_replicas_option(parser, arguments.cluster.access);
-  parser
-      .add_option("-o,--output", arguments.output, "A new file, or a directory with --continuous")
+  add_path_option(parser, "-o,--output", arguments.output,
+                  "A new file, or a directory with --continuous")
       ->required();
   auto* continuous = parser.add_flag("--continuous", arguments.is_continuous,
                                      "Keep running, so that any retained time can be restored");
@@ -112,7 +111,8 @@ void add_restore_command(CLI::App& app) {
       app, "restore", "Create a new cluster directory from a backup or from stopped replicas",
       run_restore);
   add_backup_argument(parser, arguments.source);
-  parser.add_option("directory", arguments.directory, "The new cluster directory")->required();
+  add_path_option(parser, "directory", arguments.directory, "The new cluster directory")
+      ->required();
   add_time_option(parser, "--at", arguments.time_us, "A time in a continuous backup");
   parser
       .add_option("--shard-count", arguments.shard_count,

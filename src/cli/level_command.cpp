@@ -95,7 +95,7 @@ void add_generate_command(CLI::App& app) {
   auto [parser, arguments] = add_command<GenerateArguments>(
       app, "generate-level", "Write a demo level with a hill, a bridge and a car park",
       run_generate);
-  parser.add_option("file", arguments.file, "A new .glb file")->required();
+  add_path_option(parser, "file", arguments.file, "A new .glb file")->required();
   add_number_option(parser, "--blocks-per-side", arguments.blocks_per_side, 1,
                     level::max_demo_blocks_per_side,
                     "A block is 256 m wide, and has about 9,000 triangles");
@@ -107,7 +107,8 @@ void add_level_command(CLI::App& app) {
   auto [parser, arguments] = add_command<LevelArguments>(
       app, "level", "Check a glTF file, and print its hash, bounds and triangle counts", run_level);
   parser.add_option("file", arguments.file, "A .glb or .gltf file")->required();
-  parser.add_option("--output", arguments.output_file, "Write the packed level to a new .glb file");
+  add_path_option(parser, "--output", arguments.output_file,
+                  "Write the packed level to a new .glb file");
   parser.add_flag("--navmesh", arguments.bakes_navmesh, "Bake a navmesh, and print its size");
   auto* start =
       add_position_option(parser, "--from", arguments.start, "The start of a path to print");

@@ -1,5 +1,7 @@
 #include "cli/options.h"
 
+#include <regex>
+
 #include "net/address.h"
 
 namespace nimbara::cli {
@@ -24,6 +26,33 @@ void add_tls_options(CLI::App& parser, net::ServerCertificate& certificate,
                   "Serve without TLS beyond loopback: behind a TLS proxy or on a private network");
 }
 
+void add_metrics_options(CLI::App& parser, LogAccess& access) {
+  const auto check_plaintext = [&parser](const std::string& address) -> std::string {
+    const auto has_flag = [&](const char* name) {
+      const CLI::Option* flag = parser.get_option_no_throw(name);
+      return flag != nullptr && flag->as<bool>();
+    };
+    if (has_flag("--allow-plaintext-metrics") || has_flag("--allow-plaintext") ||
+        net::is_loopback(net::parse_address(address))) {
+      return "";
+    }
+    return address +
+           " would serve the metrics unencrypted and without authentication; listen on "
+           "loopback, or pass --allow-plaintext-metrics on a private network";
+  };
+  add_address_option(parser, "--metrics", access.metrics_address,
+                     "Serve /metrics, /healthz and /readyz here")
+      ->check(check_plaintext);
+  parser.add_flag("--allow-plaintext-metrics",
+                  "Serve those beyond loopback, without TLS: on a private network");
+}
+
+std::string check_local_path(const std::string& text) {
+  static const std::regex url_start("^[A-Za-z][A-Za-z0-9+.-]*://");
+  if (!std::regex_search(text, url_start)) return "";
+  return text + " is a URL; expected a path in the local file system";
+}
+
 void add_size_option(CLI::App& parser, const std::string& name, std::uint64_t& byte_count,
                      const std::string& description) {
   parser.add_option(name, byte_count, description)
@@ -33,7 +62,7 @@ void add_size_option(CLI::App& parser, const std::string& name, std::uint64_t& b
 }
 
 void add_directory_argument(CLI::App& parser, std::filesystem::path& directory) {
-  parser.add_option("directory", directory, "The cluster directory")
+  add_path_option(parser, "directory", directory, "The cluster directory")
       ->default_str(default_cluster_directory);
 }
 

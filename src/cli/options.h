@@ -48,6 +48,15 @@ CLI::Option* add_address_option(CLI::App& parser, const std::string& name, Value
       ->check(check_peer_address);
 }
 
+// Returns an error for a URL, which would otherwise name a new local directory such as "s3:".
+[[nodiscard]] std::string check_local_path(const std::string& text);
+
+// For a file or a directory that the command may create.
+inline CLI::Option* add_path_option(CLI::App& parser, const std::string& name,
+                                    std::filesystem::path& path, const std::string& description) {
+  return parser.add_option(name, path, description)->check(check_local_path);
+}
+
 template <typename Number>
 CLI::Option* add_number_option(CLI::App& parser, const std::string& name, Number& value,
                                std::type_identity_t<Number> minimum,
@@ -73,6 +82,9 @@ CLI::Option* add_replicas_option(CLI::App& parser, LogAccess& access);
 CLI::Option* add_credentials_option(CLI::App& parser, LogAccess& access);
 // Adds --tls-certificate, --tls-key and --allow-plaintext.
 void add_tls_options(CLI::App& parser, net::ServerCertificate& certificate, bool& allows_plaintext);
+// Adds --metrics, which refuses an address beyond loopback without one of the flags
+// --allow-plaintext-metrics and, if the command has it, --allow-plaintext.
+void add_metrics_options(CLI::App& parser, LogAccess& access);
 void add_deployment_options(CLI::App& parser, DeploymentArguments& arguments);
 void add_administrator_options(CLI::App& parser, AdministratorAccess& cluster);
 

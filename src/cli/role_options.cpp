@@ -9,9 +9,9 @@ void add_process_options(CLI::App& parser, LogAccess& access) {
   add_address_option(parser, "--dial-override", access.dial_overrides,
                      "Reach the first address through the second")
       ->type_name("ADDRESS PROXY");
-  add_address_option(parser, "--metrics", access.metrics_address,
-                     "Serve /metrics, /healthz and /readyz here");
-  parser.add_option("--timing-file", access.timing_file, "Append timings for a rehearsal's report");
+  add_metrics_options(parser, access);
+  add_path_option(parser, "--timing-file", access.timing_file,
+                  "Append timings for a rehearsal's report");
 }
 
 // For a role that has no durable state.
@@ -36,7 +36,7 @@ void add_coordinator_options(CLI::App& parser, CoordinatorOptions& options) {
 void add_log_command(CLI::App& app) {
   auto [parser, arguments] = add_command(app, "log", "Run a log replica", run_log);
   ReplicaOptions& options = arguments.options;
-  parser.add_option("--data-directory", options.storage.data_directory, "The replica's files")
+  add_path_option(parser, "--data-directory", options.storage.data_directory, "The replica's files")
       ->required();
   add_address_option(parser, "--address", options.address, "Where others dial this replica")
       ->required();
@@ -45,8 +45,8 @@ void add_log_command(CLI::App& app) {
   add_process_options(parser, arguments.access);
   add_replicas_option(parser, arguments.access)
       ->description("Replicas through which an empty data directory joins, separated by commas");
-  parser.add_option("--archive-directory", options.storage.archive_directory,
-                    "Keep trimmed segments and checkpoints here");
+  add_path_option(parser, "--archive-directory", options.storage.archive_directory,
+                  "Keep trimmed segments and checkpoints here");
   add_size_option(parser, "--checkpoint-interval", options.checkpoint_interval_byte_count,
                   "Bytes of records between checkpoints");
   add_size_option(parser, "--segment-size", options.storage.segment_byte_count,

@@ -93,6 +93,33 @@ TEST_F(CommandLineTest, InvalidCommandLineExitsWithTwo) {
   expect_failure({"dump", path_}, 2, path_);
 }
 
+TEST_F(CommandLineTest, RefusesAUrlAsALocalPath) {
+  const std::string url = "s3://bucket/city";
+  for (const std::vector<std::string>& arguments : {std::vector<std::string>{"backup", "-o", url},
+                                                    {"backup", "--continuous", "-o", url},
+                                                    {"export", "-o", url},
+                                                    {"init", url},
+                                                    {"restore", ".", url}}) {
+    expect_failure(arguments, 2, url + " is a URL");
+  }
+}
+
+TEST_F(CommandLineTest, MetricsBeyondLoopbackNeedAFlag) {
+  const std::vector<std::string> credentials{"--credentials", path_, "--replicas", "127.0.0.1:1"};
+  for (std::vector<std::string> arguments :
+       {std::vector<std::string>{"log", "--data-directory", path_, "--address", "127.0.0.1:1"},
+        {"simulate"},
+        {"gateway", "--listen", "ws://127.0.0.1:0"},
+        {"console", path_}}) {
+    arguments.insert(arguments.end(), credentials.begin(), credentials.end());
+    arguments.insert(arguments.end(), {"--metrics", "0.0.0.0:0"});
+    expect_failure(arguments, 2, "--allow-plaintext-metrics");
+    // The absent credentials end the process before it listens.
+    arguments.emplace_back("--allow-plaintext-metrics");
+    expect_failure(arguments, 1, path_);
+  }
+}
+
 TEST_F(CommandLineTest, FailureExitsWithOneAndNamesTheCause) {
   expect_failure({"up", path_}, 1, "cluster.toml does not exist");
   run_init();

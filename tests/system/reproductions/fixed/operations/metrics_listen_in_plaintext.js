@@ -1,4 +1,4 @@
-// A gateway without --allow-plaintext serves its metrics beyond loopback, without TLS, although the promises refuse plaintext there.
+// A gateway without --allow-plaintext served its metrics beyond loopback, without TLS, although the promises refuse plaintext there.
 // In --control the players' address is beyond loopback too.
 import { Cluster, IS_CONTROL, allocateAddress, expectEqual, waitUntil } from "../../harness/index.js";
 
