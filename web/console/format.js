@@ -7,7 +7,8 @@ const accountPrefix = "account:";
 const characterNumberSeparator = "\x1f";
 const replayLeadMs = 20_000;
 const maxNameRequestCount = 100;
-const namesById = new Map();
+const nameRefreshIntervalMs = 5000;
+let namesById = new Map(); // Each has its `name` and `fetchTime`.
 let unnamedLabels = []; // Pairs of an id and the element that awaits its name.
 const numberFormat = new Intl.NumberFormat("en");
 
@@ -67,21 +68,29 @@ export function makeRoute(page, values) {
   return `#/${page}?${new URLSearchParams(values)}`;
 }
 
-// A label whose name can't be fetched keeps its id.
+// An erasure may have removed any of them.
+export function forgetNames() {
+  namesById = new Map();
+}
+
+// A label whose name can't be fetched keeps its text.
 async function fetchMissingNames() {
+  const names = namesById; // An answer from before forgetNames must not fill the new map.
   const labels = unnamedLabels;
   unnamedLabels = [];
   const ids = [...new Set(labels.map(([id]) => id))].slice(0, maxNameRequestCount);
   const { objects } = await fetchJson("summaries", { ids }).catch(() => ({ objects: [] }));
-  for (const object of objects) namesById.set(object.id, getObjectName(object));
-  for (const [id, element] of labels) element.textContent = namesById.get(id) ?? element.textContent;
+  for (const object of objects) names.set(object.id, { name: getObjectName(object), fetchTime: performance.now() });
+  for (const [id, element] of labels) element.textContent = names.get(id)?.name ?? element.textContent;
 }
 
 // <bdi> keeps the direction marks in a name from reordering the text around it.
 export function createObjectLink(object, label) {
-  const knownName = label ?? (object.key || object.kind ? getObjectName(object) : namesById.get(object.id));
-  const element = createElement("bdi", knownName ?? getObjectName(object));
-  if (!knownName && unnamedLabels.push([object.id, element]) === 1) queueMicrotask(fetchMissingNames);
+  const isNamed = label || object.key || object.kind;
+  const cached = isNamed ? undefined : namesById.get(object.id);
+  const element = createElement("bdi", label ?? cached?.name ?? getObjectName(object));
+  const isCurrent = isNamed || performance.now() - cached?.fetchTime < nameRefreshIntervalMs;
+  if (!isCurrent && unnamedLabels.push([object.id, element]) === 1) queueMicrotask(fetchMissingNames);
   return createElement("a", { href: makeRoute("object", { id: object.id }) }, element);
 }
 

@@ -2,7 +2,7 @@
 
 import { fetchJson, isTokenReplaced, loadToken, pollServer, removeToken, saveToken, session } from "./api.js";
 import { createElement, setChildren } from "./dom.js";
-import { makeRoute } from "./format.js";
+import { forgetNames, makeRoute } from "./format.js";
 import { showHealthPage, updateHealthIndicator } from "./health_page.js";
 import { showEventsPage, showLogPage, showPlayersPage, showSearchPage } from "./list_pages.js";
 import { showMapPage } from "./map_page.js";
@@ -30,6 +30,7 @@ let loginCount = 0;
 
 async function showPage() {
   pageController?.abort();
+  forgetNames();
   const { signal } = (pageController = new AbortController());
   const url = new URL(location.hash.slice(1), location.origin);
   const name = pages.has(url.pathname.slice(1)) ? url.pathname.slice(1) : "map";

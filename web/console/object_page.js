@@ -24,7 +24,7 @@ function createPlayerButtons({ id, account, character: number = 1, characters, i
     create("Mint…", "mint"),
     characters[number - 1]?.status === "deleted" && create("Undelete", "undelete"),
     is_online && create("Kick", "kick"),
-    ban ? [createForUser("Extend ban", "ban"), createForUser("Unban", "unban")] : createForUser("Ban", "ban"),
+    ban ? [createForUser("Extend ban", "ban", { extends: true }), createForUser("Unban", "unban")] : createForUser("Ban", "ban", { extends: null }),
     createForUser("Erase user", "erase", { character_id: id }),
   ];
 }

@@ -2,7 +2,7 @@
 
 import { ApiError, postOperation, session } from "./api.js";
 import { createBadge, createButton, createElement, setChildren, showToast } from "./dom.js";
-import { formatValue } from "./format.js";
+import { forgetNames, formatValue } from "./format.js";
 import { describeResult } from "./results.js";
 
 const dangerousEndpoints = new Set(["ban", "kick", "delete", "drain", "acknowledge", "erase"]);
@@ -68,6 +68,7 @@ export function openOperationDialog(endpoint, title, fixed = {}, initial = {}, {
 
   function showOperation({ result, detail, token }) {
     key = generateKey();
+    if (endpoint === "erase") forgetNames();
     const detailText = detail === undefined ? "" : `: ${formatValue(detail)}`;
     if (token) {
       setChildren(form, createElement("h2", title), createElement("code.token", token),

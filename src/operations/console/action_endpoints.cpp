@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "game/transaction/constants.h"
+#include "game/transaction/objects.h"
 #include "operations/console/api_error.h"
 #include "operations/console/endpoint.h"
 #include "operations/console/gateway_probe.h"
@@ -123,17 +124,41 @@ proto::Action build_kick(Backend& backend, const ApiRequest& request) {
   return action;
 }
 
+// Returns the end of the last ban of the character's user, or nothing while the character is in
+// transit.
+std::optional<std::int64_t> find_ban_expiry_us(const Backend& backend, ObjectId character) {
+  const std::optional<history::ObjectState> saved = backend.history.find_object(character);
+  if (!saved) return std::nullopt;
+  return game::get_controller_state(backend.city.add_user_state(saved->object).data())
+      .access()
+      .ban_expiry_wall_time_us();
+}
+
+// Returns the detail of a ban that changes no expiry, as JSON, or "".
+std::string describe_longer_ban(const Backend& backend, const proto::Action& ban) {
+  const std::int64_t expiry_us = find_ban_expiry_us(backend, ObjectId{ban.target()}).value_or(0);
+  if (expiry_us <= ban.staff().ban().expiry_wall_time_us()) return "";
+  return json("the longer ban until " + history::format_time(expiry_us) + " stays").dump();
+}
+
 proto::Action build_ban(Backend& backend, const ApiRequest& request) {
+  proto::Action action = make_account_command(backend, request);
+  std::int64_t start_us = history::to_time_us(WallTime::clock::now());
+  if (request.arguments.value("extends", false)) {
+    backend.city.require_current_shard({});
+    const auto current_expiry_us = find_ban_expiry_us(backend, ObjectId{action.target()});
+    if (!current_expiry_us)
+      throw ApiError(ErrorStatus::unavailable, "the user's character is between two districts");
+    start_us = std::clamp(*current_expiry_us, start_us, permanent_ban_expiry_us);
+  }
   std::int64_t expiry_us = permanent_ban_expiry_us;
   if (request.arguments.contains("duration")) {
     const Duration duration = history::parse_duration(request.arguments["duration"]);
     if (duration < 1s) {
       throw std::invalid_argument("duration must be at least 1s; omit it for a permanent ban");
     }
-    expiry_us = std::min(expiry_us,
-                         history::to_time_us(WallTime::clock::now()) + to_microseconds(duration));
+    expiry_us = std::min(expiry_us, start_us + to_microseconds(duration));
   }
-  proto::Action action = make_account_command(backend, request);
   action.mutable_staff()->mutable_ban()->set_expiry_wall_time_us(expiry_us);
   return action;
 }
@@ -319,6 +344,8 @@ std::vector<Endpoint> list_action_endpoints() {
                          [build](Backend& backend, const ApiRequest& request) {
                            const auto set_action = [&](Operation& operation) {
                              operation.action = build(backend, request);
+                             if (operation.action.staff().has_ban())
+                               operation.detail = describe_longer_ban(backend, operation.action);
                            };
                            return await_result(backend, request,
                                                submit_action(backend, request, set_action));
@@ -327,6 +354,8 @@ std::vector<Endpoint> list_action_endpoints() {
   add("kick", moderator, build_kick, "End a player's session", {account, character, reason});
   add("ban", moderator, build_ban, "End a player's session and refuse its logins",
       {account, make_text("duration", "Like 12h or 7d; permanent without it", 32).make_optional(),
+       Parameter{"extends", Parameter::Type::boolean, "true adds the duration to the present ban"}
+           .make_optional(),
        reason});
   add("unban", moderator, build_unban, "End a ban", {account, optional_reason});
   add("allowlist", moderator, build_allowlist, "Admit an account, also before its first login",
