@@ -11,5 +11,7 @@
   checks each new entry too (`fixed/erasure/rebuild_sends_erased_arguments_to_webhook.js`).
 - **A ninth object** was in no list, as that tester showed. The list now has the 8 lowest distinct ids, which puts characters before the items that
   nodes create, and truncated arguments with more objects keep no text (`fixed/erasure/erasure_misses_ninth_object.js`).
-- **Still open.** Beside 8 lower ids, the payloads of such an entry stay (`open/console/erasure_misses_ninth_character.js`). A complete list would let any
-  player copy kilobytes into each event of an action. One list for each transaction needs another table, and was not tried for lack of time.
+- **Beside 8 lower ids,** the payloads of such an entry stayed. A complete list in each entry would let any player copy kilobytes into each event of an
+  action, and a table of lists would need its own budget. So the last event of each name has the complete list, which the event budget charges and drops
+  last, and an erasure redacts that event's whole transaction (`fixed/erasure/erasure_misses_ninth_character.js`). An entry of 0.6.0 has lost the further
+  ids, and only a rebuilt history has them.

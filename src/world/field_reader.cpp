@@ -152,6 +152,16 @@ void check_personal_subjects(Section& section, const proto::TypeDefinition& type
   }
 }
 
+void read_key_subject(Section& section, proto::TypeDefinition& type) {
+  if (type.kind() == proto::KIND_PLAYER_CHARACTER) return;  // Its key is its account.
+  const auto name = section.read_text("key_personal_to", max_unique_key_byte_count);
+  if (!name) return;
+  type.set_key_personal_to(*name);
+  const auto subject = std::ranges::find(type.fields(), *name, &Field::name);
+  if (subject == type.fields().end() || subject->type() != Field::TYPE_OBJECT)
+    section.report("key_personal_to", "expected the name of a field of type \"object\"");
+}
+
 void read_field_values(Section& section, const proto::TypeDefinition& type, StateSections& state,
                        const ReferenceReader& read_reference) {
   std::vector<std::optional<proto::Value>> values(type.fields_size());

@@ -27,5 +27,7 @@ void read_field_values(Section& section, const proto::TypeDefinition& type, Stat
 
 // Call it once `type` has the fields of all files.
 void check_personal_subjects(Section& section, const proto::TypeDefinition& type);
+// Reads `key_personal_to`, after the fields.
+void read_key_subject(Section& section, proto::TypeDefinition& type);
 
 }  // namespace nimbara::world

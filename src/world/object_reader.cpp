@@ -121,6 +121,7 @@ proto::TypeDefinition ObjectReader::read_type(TypeSections& sections) {
   for (Section& part : sections) read_field_definitions(part, type);
   check_personal_subjects(section, type);
   read_appearance(section, type);
+  read_key_subject(section, type);
   for (Section& part : sections) {
     read_index_definitions(part, type);
     part.report_unknown_keys();

@@ -25,10 +25,9 @@ void visit_fields(const Content& content, std::string_view type_name, const Visi
   for (const auto& retired : type->retired_fields()) visit(retired.field());
 }
 
-// `field` has a `personal_to` that is not empty.
-ObjectId read_subject(const proto::ObjectData& data, const proto::FieldDefinition& field) {
+ObjectId read_subject(const proto::ObjectData& data, const std::string& field_name) {
   proto::FieldDefinition reference;
-  reference.set_name(field.personal_to());
+  reference.set_name(field_name);
   reference.set_type(proto::FieldDefinition::TYPE_OBJECT);
   return ObjectId{read_saved_field(data, reference).object()};
 }
@@ -41,7 +40,8 @@ class FieldRedactor {
       : characters_(characters) {
     visit_fields(content, read_type_name(data), [&](const proto::FieldDefinition& field) {
       if (field.has_personal_to() &&
-          characters.contains(field.personal_to().empty() ? root : read_subject(data, field))) {
+          characters.contains(
+              field.personal_to().empty() ? root : read_subject(data, field.personal_to()))) {
         names_.insert(field.name());
       } else if (!field.entries_personal_to().empty()) {
         subject_keys_[field.name()] = field.entries_personal_to();
@@ -177,6 +177,14 @@ void end_session(Transaction& transaction) {
 
 }  // namespace
 
+bool has_personal_key(const Content& content, const std::set<ObjectId>& characters,
+                      const Object& object) {
+  if (object.data->unique_key().empty()) return false;
+  const proto::TypeDefinition* type = content.find_type(read_type_name(*object.data));
+  return type != nullptr && type->has_key_personal_to() &&
+         characters.contains(read_subject(*object.data, type->key_personal_to()));
+}
+
 std::optional<proto::ObjectData> remove_personal_data(const Content& content,
                                                       const std::set<ObjectId>& characters,
                                                       const Object& object, ObjectId root,
@@ -186,7 +194,8 @@ std::optional<proto::ObjectData> remove_personal_data(const Content& content,
   const FieldRedactor redactor(content, characters, *object.data, root);
   const std::optional<std::string> controller_state =
       redact_offers(content, characters, offered_items, object);
-  if (redactor.is_empty() && !is_erased_character && !controller_state) return std::nullopt;
+  const bool loses_key = is_erased_character || has_personal_key(content, characters, object);
+  if (redactor.is_empty() && !loses_key && !controller_state) return std::nullopt;
   proto::ObjectData data = *object.data;
   if (controller_state) data.set_controller_state(*controller_state);
   edit_section<proto::PublicState>(*data.mutable_public_state(), redactor, [&](auto& state) {
@@ -199,7 +208,7 @@ std::optional<proto::ObjectData> remove_personal_data(const Content& content,
   edit_section<proto::ServerState>(*data.mutable_server_state(), redactor, [&](auto& state) {
     if (is_erased_character || redactor.has_personal_field()) state.clear_undeclared_fields();
   });
-  if (is_erased_character) data.clear_unique_key();
+  if (loses_key) data.clear_unique_key();
   if (is_erased_character && data.has_input()) {
     for (proto::ActionResult& result : *data.mutable_input()->mutable_results())
       result.clear_detail();
@@ -234,7 +243,8 @@ bool has_reference(const proto::Value& value, const std::set<ObjectId>& characte
 std::set<ObjectId> list_subjects(const Content& content, const Object& object) {
   std::set<ObjectId> subjects;
   visit_fields(content, read_type_name(*object.data), [&](const proto::FieldDefinition& field) {
-    if (!field.personal_to().empty()) subjects.insert(read_subject(*object.data, field));
+    if (!field.personal_to().empty())
+      subjects.insert(read_subject(*object.data, field.personal_to()));
   });
   subjects.erase(ObjectId{});
   return subjects;

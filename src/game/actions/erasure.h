@@ -6,6 +6,10 @@
 
 namespace nimbara::game {
 
+// Returns whether the object has a unique key that its type's `key_personal_to` assigns to one of
+// `characters`.
+[[nodiscard]] bool has_personal_key(const Content& content, const std::set<ObjectId>& characters,
+                                    const Object& object);
 // Returns the object's data without the personal data of `characters`, or nothing if it has none.
 // `root` is its outermost holder, or the object itself. `offered_items` is as in
 // StaffCommand.Erase.

@@ -143,10 +143,10 @@ std::string make_restored_state(const history::CityState::Shard& shard, const Au
                                 const ShardAddresses& addresses,
                                 const AccessRestrictions& restrictions,
                                 const std::set<ObjectId>& erased_characters,
-                                std::int64_t cut_time_us) {
+                                const std::set<ObjectId>& key_owners, std::int64_t cut_time_us) {
   proto::ShardState state = shard.authority.take_snapshot().to_packed_proto();
   apply_restrictions(restrictions, directory, cut_time_us, state);
-  erase_personal_data(erased_characters, state);
+  erase_personal_data(erased_characters, state, key_owners);
   erase_membership_versions(state);
   for (proto::Session& session : *state.mutable_sessions()) session.set_is_closed(true);
   for (proto::District& district : *state.mutable_definition()->mutable_districts()) {
@@ -236,13 +236,16 @@ void write_replicas(storage::FileSystem& file_system, const RestoreOptions& opti
   // Purged characters count too, because the copy of the console's database may be older.
   const std::set<ObjectId> erased_characters =
       indexer.get_writer().get_erasure_progress().erased_characters;
+  const std::set<ObjectId> key_owners = list_personal_key_owners(erased_characters, state);
+  for (const ObjectId id : key_owners)
+    indexer.get_writer().release_key(id, /*may_be_character=*/false);
   std::random_device device;
   for (ShardId shard{}; to_number(shard) < addresses.size(); shard = get_successor(shard)) {
     if (options.check_interruption) options.check_interruption();
     const LogIndex index = result.indexes.emplace_back(state.get_shard(shard).get_index());
     const std::string bytes =
         make_restored_state(state.get_shard(shard), state.get_shard({}).authority, addresses,
-                            restrictions, erased_characters, result.latest_time_us);
+                            restrictions, erased_characters, key_owners, result.latest_time_us);
     const std::uint64_t log_id = bootstrap_restored_shard(
         list_initial_replicas(file_system, directory, deployment, shard), index, bytes,
         [&] { return std::uniform_int_distribution<std::uint64_t>()(device); });

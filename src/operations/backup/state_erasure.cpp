@@ -4,6 +4,7 @@
 #include "index/index_set.h"
 #include "objects/dormant_group.h"
 #include "operations/backup/restored_users.h"
+#include "operations/history/follower/city_snapshot.h"
 
 namespace nimbara::backup {
 namespace {
@@ -101,7 +102,23 @@ class StateEraser {
 
 }  // namespace
 
-void erase_personal_data(const std::set<ObjectId>& characters, proto::ShardState& state) {
+std::set<ObjectId> list_personal_key_owners(const std::set<ObjectId>& characters,
+                                            const history::CityState& state) {
+  std::set<ObjectId> owners;
+  if (characters.empty()) return owners;
+  const game::Content content(*state.find_definition());
+  if (std::ranges::none_of(content.get_message().types(),
+                           &proto::TypeDefinition::has_key_personal_to))
+    return owners;
+  history::CitySnapshot(state).visit_objects(
+      [&](const Object& object, const history::CitySnapshot::Location&) {
+        if (game::has_personal_key(content, characters, object)) owners.insert(object.id);
+      });
+  return owners;
+}
+
+void erase_personal_data(const std::set<ObjectId>& characters, proto::ShardState& state,
+                         const std::set<ObjectId>& key_owners) {
   if (characters.empty()) return;
   const game::Content content(state.definition());
   std::set<ObjectId> offered_items;    // As in StaffCommand.Erase.
@@ -125,7 +142,8 @@ void erase_personal_data(const std::set<ObjectId>& characters, proto::ShardState
   auto& keys = *state.mutable_remote_keys();
   keys.erase(std::remove_if(keys.begin(), keys.end(),
                             [&](const proto::ClaimKey& key) {
-                              return characters.contains(ObjectId{key.object()});
+                              return characters.contains(ObjectId{key.object()}) ||
+                                     key_owners.contains(ObjectId{key.object()});
                             }),
              keys.end());
 }

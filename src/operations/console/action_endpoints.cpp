@@ -10,6 +10,7 @@
 #include "operations/console/return_requests.h"
 #include "operations/console/user_characters.h"
 #include "operations/history/database/time_text.h"
+#include "operations/history/service/erased_names.h"
 #include "protocol/codec/accounts.h"
 #include "protocol/codec/conversions.h"
 
@@ -68,6 +69,10 @@ bool has_same_arguments(const Operation& saved, const std::string& arguments) {
   if (saved.arguments == arguments) return true;
   json remaining = json::parse(saved.arguments);
   if (remaining.erase("is_erased") == 0) return false;
+  for (const char* name : {"reason", "text"}) {
+    if (remaining.value(name, "").find(history::erased_name_placeholder) != std::string::npos)
+      remaining.erase(name);
+  }
   json completed = json::parse(arguments);
   completed.update(remaining);
   return completed == json::parse(arguments);

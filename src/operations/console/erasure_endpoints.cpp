@@ -89,7 +89,7 @@ std::vector<Endpoint> list_erasure_endpoints() {
       {"erase",
        Endpoint::Type::operation,
        StaffRole::administrator,
-       "Remove a user's personal data for good",
+       "Remove a user's personal data for good. Other free text stays, such as others' chat",
        {make_account_name(), make_boolean("ends_ban", "true also erases a banned account", false),
         make_text("character_id", "Refuses unless the user has this character",
                   /*max_byte_count=*/20)

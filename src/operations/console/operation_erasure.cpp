@@ -2,7 +2,9 @@
 #include <nlohmann/json.hpp>
 
 #include "game/actions/erasure.h"
+#include "game/transaction/constants.h"
 #include "operations/console/operation_log.h"
+#include "operations/history/service/erased_names.h"
 #include "protocol/codec/accounts.h"
 
 namespace nimbara::console {
@@ -13,7 +15,7 @@ namespace {
 class OperationRedactor {
  public:
   OperationRedactor(const std::set<ObjectId>& characters, const history::ErasureList& list)
-      : characters_(characters) {
+      : characters_(characters), erased_names_(list) {
     for (const auto& [character, time_us] : list) {
       if (!characters.contains(character.id)) continue;
       std::int64_t& latest_time_us = times_us_[character.account_checksum];
@@ -43,7 +45,8 @@ class OperationRedactor {
       action.mutable_script()->clear_arguments();
       operation.detail.clear();
     }
-    if (!is_subject_erased && !is_target_erased && names.empty()) return false;
+    const bool has_name_in_text = redact_free_text(operation, arguments);
+    if (!is_subject_erased && !is_target_erased && names.empty() && !has_name_in_text) return false;
 
     if (is_subject_erased) arguments = nlohmann::json::object();
     for (const std::string& name : names) arguments.erase(name);
@@ -61,6 +64,22 @@ class OperationRedactor {
   }
 
  private:
+  bool redact_free_text(Operation& operation, nlohmann::json& arguments) const {
+    if (operation.command == "invoke" ||
+        !erased_names_.redact_members(arguments, operation.time_us))
+      return false;
+    if (!operation.action.has_staff()) return true;
+    proto::StaffCommand& command = *operation.action.mutable_staff();
+    const auto redact_text = [&](std::string& text) {
+      erased_names_.redact_text(text, operation.time_us);
+      // The placeholder may be longer than the name, and a pending command must stay valid.
+      if (text.size() > game::max_chat_byte_count) text = history::erased_name_placeholder;
+    };
+    redact_text(*command.mutable_reason());
+    if (command.has_announce()) redact_text(*command.mutable_announce()->mutable_text());
+    return true;
+  }
+
   // After the erasure, the name belongs to a new user.
   [[nodiscard]] bool is_erased_account(const nlohmann::json& argument, std::int64_t time_us) const {
     if (!argument.is_string()) return false;
@@ -71,6 +90,7 @@ class OperationRedactor {
   }
 
   const std::set<ObjectId>& characters_;
+  history::ErasedNames erased_names_;
   std::map<std::uint32_t, std::int64_t> times_us_;  // By account checksum.
 };
 

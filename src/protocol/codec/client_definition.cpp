@@ -38,6 +38,7 @@ proto::WorldDefinition make_client_definition(proto::WorldDefinition definition)
     type.clear_retired_fields();
     type.clear_migration_versions();
     type.clear_former_versions();
+    type.clear_key_personal_to();
     type.clear_indexes();  // They may name server fields.
     auto& fields = *type.mutable_fields();
     fields.erase(std::remove_if(fields.begin(), fields.end(), is_server_only), fields.end());

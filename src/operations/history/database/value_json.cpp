@@ -70,7 +70,8 @@ JsonText convert_value(const std::string& bytes) {
   return result;
 }
 
-std::string convert_action(const std::string& bytes, std::size_t max_byte_count) {
+std::string convert_action(const std::string& bytes, std::size_t max_byte_count,
+                           bool lists_all_objects) {
   proto::Action action;
   if (bytes.empty() || !action.ParseFromString(bytes)) return {};
   nlohmann::json summary;
@@ -88,7 +89,8 @@ std::string convert_action(const std::string& bytes, std::size_t max_byte_count)
     // An erasure finds the entry by them, so the text stays only beside a complete list.
     const std::set<ObjectId> ids(object_ids.begin(), object_ids.end());
     if (ids.size() > max_listed_object_count) text.clear();
-    for (const ObjectId id : ids | std::views::take(max_listed_object_count))
+    const std::size_t listed_count = lists_all_objects ? ids.size() : max_listed_object_count;
+    for (const ObjectId id : ids | std::views::take(listed_count))
       summary["script"]["objects"].push_back({{"object", std::to_string(to_number(id))}});
   } else {
     google::protobuf::util::JsonPrintOptions options;

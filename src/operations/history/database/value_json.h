@@ -22,7 +22,9 @@ struct JsonText {
 [[nodiscard]] JsonText convert_value(const std::string& bytes);
 // `bytes` is a serialized proto::Action, which gets Protobuf's JSON form apart from the arguments
 // of a script. If that exceeds `max_byte_count`, the result has only the target, a script's name
-// and lowest object ids, and the start of the rest as the string "truncated".
-[[nodiscard]] std::string convert_action(const std::string& bytes, std::size_t max_byte_count);
+// and object ids, and the start of the rest as the string "truncated". With over 8 objects that
+// string is empty, and only `lists_all_objects` lists more than the 8 lowest.
+[[nodiscard]] std::string convert_action(const std::string& bytes, std::size_t max_byte_count,
+                                         bool lists_all_objects = false);
 
 }  // namespace nimbara::history

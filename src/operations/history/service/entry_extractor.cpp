@@ -1,6 +1,8 @@
 #include "operations/history/service/entry_extractor.h"
 
 #include <nlohmann/json.hpp>
+#include <ranges>
+#include <set>
 
 #include "objects/dormant_group.h"
 #include "operations/history/database/container_search.h"
@@ -289,6 +291,28 @@ void name_split_or_merge(Entry& previous, Entry& next) {
   }
 }
 
+// An erasure finds a transaction by the objects in its arguments. A complete list in every entry
+// would grow with the square of the action's size, so only the last event of each name has one. The
+// event budget drops that one last.
+void add_arguments(const proto::Transaction& transaction, std::span<Entry> entries) {
+  std::optional<std::string> transfer_text;
+  std::optional<std::string> event_text;
+  std::optional<std::string> last_event_text;
+  std::set<std::string_view> event_names;
+  for (Entry& entry : entries | std::views::reverse) {
+    const bool is_last_event = !entry.is_transfer && event_names.insert(entry.name).second;
+    auto& earlier_text = entry.is_transfer ? transfer_text : event_text;
+    std::optional<std::string>& text = is_last_event ? last_event_text : earlier_text;
+    if (!text) {
+      text = convert_action(
+          transaction.arguments(),
+          entry.is_transfer ? max_transfer_argument_byte_count : max_event_argument_byte_count,
+          /*lists_all_objects=*/is_last_event);
+    }
+    entry.arguments = *text;
+  }
+}
+
 const char* name_creation_cause(const proto::Record& record) {
   if (record.has_create_rows()) return "import";
   return record.has_claim_key() ? "registration" : "placement";
@@ -411,21 +435,13 @@ std::vector<Entry> EntryExtractor::take_entries(const proto::Batch& batch, const
       causing_player =
           causes->track_transaction(transaction, causing_player, {first_timer, next_timer});
     if (entries.size() == first_index) continue;
-    // The arguments of the events, and of the transfers.
-    std::array<std::optional<std::string>, 2> arguments;
+    add_arguments(transaction, std::span(entries).subspan(first_index));
     for (Entry& entry : std::span(entries).subspan(first_index)) {
       entry.transaction_index = index;
       entry.actor.id = ObjectId{transaction.actor()};
       entry.action = transaction.action();
       entry.causing_player = causing_player;
       entry.is_actor_player = is_actor_player;
-      std::optional<std::string>& text = arguments.at(entry.is_transfer ? 1 : 0);
-      if (!text) {
-        text = convert_action(transaction.arguments(), entry.is_transfer
-                                                           ? max_transfer_argument_byte_count
-                                                           : max_event_argument_byte_count);
-      }
-      entry.arguments = *text;
     }
   }
   drop_entries();

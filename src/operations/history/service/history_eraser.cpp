@@ -9,10 +9,15 @@
 
 #include "game/actions/presence_queue.h"
 #include "operations/history/database/time_text.h"
+#include "operations/history/service/erased_names.h"
 #include "protocol/codec/accounts.h"
 
 namespace nimbara::history {
 namespace {
+
+// The console's clock dates an erasure, and a leader's clock an entry.
+constexpr std::int64_t max_clock_lead_us = 60'000'000;
+constexpr std::array staff_event_names{"staff_action", "staff_outcome", "announcement"};
 
 using Sequences = std::vector<std::int64_t>;
 
@@ -54,14 +59,42 @@ bool names_character(const std::string& arguments, const std::set<ObjectId>& cha
          has_id_after(get_text("/truncated"), reference, characters);
 }
 
+// Only some entries of a transaction list every object of its truncated arguments.
+void append_transaction_entries(std::int64_t sequence, Database& database, Sequences& sequences) {
+  Statement rows = database.prepare(
+      "SELECT other.sequence FROM entries JOIN entries AS other USING (time_us, shard, log_index, "
+      "transaction_index) WHERE entries.sequence = ? AND entries.arguments ->> '$.truncated' = ''");
+  sequences.push_back(sequence);
+  append_sequences(rows.bind(sequence), sequences);
+}
+
 // No index has those entries, so one scan serves all `characters`.
 void append_actions_on(const std::set<ObjectId>& characters, Database& database,
                        Sequences& sequences) {
   Statement rows =
       database.prepare("SELECT sequence, arguments FROM entries WHERE arguments NOTNULL");
   while (rows.step()) {
-    if (names_character(rows.get_bytes(1), characters)) sequences.push_back(rows.get_integer(0));
+    if (names_character(rows.get_bytes(1), characters))
+      append_transaction_entries(rows.get_integer(0), database, sequences);
   }
+}
+
+void redact_staff_event(std::int64_t sequence, const ErasedNames& names, Database& database) {
+  Statement row = database.prepare(
+      "SELECT time_us, coalesce(arguments, 'null'), coalesce(payload, 'null') FROM entries "
+      "WHERE sequence = ?");
+  if (!row.bind(sequence).step()) return;
+  const std::int64_t time_us = row.get_integer(0) - max_clock_lead_us;
+  auto arguments = nlohmann::json::parse(row.get_bytes(1));
+  auto payload = nlohmann::json::parse(row.get_bytes(2));
+  row.reset();
+  const bool has_name_in_arguments = names.redact_members(arguments, time_us);
+  if (!names.redact_members(payload, time_us) && !has_name_in_arguments) return;
+  database
+      .prepare(
+          "UPDATE entries SET arguments = nullif(?, 'null'), payload = nullif(?, 'null') "
+          "WHERE sequence = ?")
+      .run(format_json(arguments), format_json(payload), sequence);
 }
 
 // The second part selects what the character has caused through messages; see EventBudget.
@@ -98,18 +131,25 @@ void append_unattributed_entries(ObjectId character, Database& database, Sequenc
 }
 
 // It repeats the work of erase_character, which may have been that of an earlier release.
-void redact_remaining_entries(const std::set<ObjectId>& characters, Database& database,
-                              Statement& redact_entry) {
+void redact_remaining_entries(const std::set<ObjectId>& characters, const ErasedNames& names,
+                              Database& database, Statement& redact_entry) {
   Sequences sequences;
   append_actions_on(characters, database, sequences);
   for (const ObjectId character : characters) {
     append_indexed_entries(character, database, sequences);
     append_unattributed_entries(character, database, sequences);
   }
-  if (sequences.empty()) return;
+  Sequences staff_sequences;
+  Statement staff_events = database.prepare("SELECT sequence FROM entries WHERE name IN (?, ?, ?)");
+  append_sequences(
+      staff_events.bind(staff_event_names[0], staff_event_names[1], staff_event_names[2]),
+      staff_sequences);
+  if (sequences.empty() && staff_sequences.empty()) return;
   database.execute("BEGIN IMMEDIATE");
   try {
     for (const std::int64_t sequence : sequences) redact_entry.run(sequence);
+    for (const std::int64_t sequence : staff_sequences)
+      redact_staff_event(sequence, names, database);
     database.execute("COMMIT");
   } catch (const DatabaseError&) {
     database.execute("ROLLBACK");
@@ -212,16 +252,30 @@ void HistoryEraser::redact_new_entry(const Entry& entry, std::uint64_t sequence)
   const auto is_erased = [&](ObjectId id) { return progress_.erased_characters.contains(id); };
   const std::array parties{entry.actor.id, entry.item.id, entry.source_root.id,
                            entry.destination_root.id, entry.causing_player};
-  if (std::ranges::any_of(parties, is_erased) ||
-      std::ranges::any_of(entry.related_ids, is_erased) ||
-      names_character(entry.arguments, progress_.erased_characters)) {
+  if (names_character(entry.arguments, progress_.erased_characters)) {
+    Sequences sequences;
+    append_transaction_entries(static_cast<std::int64_t>(sequence), *database_, sequences);
+    for (const std::int64_t other_sequence : sequences) redact_entry_.run(other_sequence);
+  } else if (std::ranges::any_of(parties, is_erased) ||
+             std::ranges::any_of(entry.related_ids, is_erased)) {
     redact_entry_.run(sequence);
+  } else if (std::ranges::count(staff_event_names, entry.name) > 0) {
+    redact_staff_event(static_cast<std::int64_t>(sequence), ErasedNames(list_), *database_);
   }
+}
+
+void HistoryEraser::release_key(ObjectId owner, bool may_be_character) {
+  Statement row = database_->prepare("SELECT key FROM keys WHERE object = ?");
+  const bool is_character =
+      row.bind(owner).step() ? row.get_bytes(0).starts_with(account_key_prefix) : may_be_character;
+  row.reset();
+  if (is_character) return erase_character(owner);
+  database_->prepare("DELETE FROM keys WHERE object = ?").run(owner);
 }
 
 bool HistoryEraser::purge_file(const std::set<ObjectId>& characters) {
   if (scanned_characters_ != characters) {
-    redact_remaining_entries(characters, *database_, redact_entry_);
+    redact_remaining_entries(characters, ErasedNames(list_), *database_, redact_entry_);
     report_unattributed_timers(*database_);
   }
   scanned_characters_ = characters;

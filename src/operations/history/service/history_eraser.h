@@ -26,6 +26,9 @@ class HistoryEraser {
   void apply_list(const ErasureList& list);
   void set_city_start(CityStart city);
   void erase_character(ObjectId character);
+  // An erasure has taken the key of `owner`: an erased character, or an object with a personal key.
+  // `may_be_character` decides if the history lacks that key.
+  void release_key(ObjectId owner, bool may_be_character);
   // Returns whether the key may be stored, and erases its owner if that is listed. `time_us` is not
   // after the owner's registration. An empty key stands for a character that has lost its own.
   [[nodiscard]] bool admit_key(ObjectId owner, const std::string& key, std::int64_t time_us);

@@ -121,6 +121,11 @@ void HistoryWriter::erase_character(ObjectId character) {
   eraser_.erase_character(character);
 }
 
+void HistoryWriter::release_key(ObjectId owner, bool may_be_character) {
+  begin_transaction();
+  eraser_.release_key(owner, may_be_character);
+}
+
 std::int64_t HistoryWriter::read_latest_entry_time_us() {
   return database_.query_integer("SELECT max(time_us) FROM entries");
 }

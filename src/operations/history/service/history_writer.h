@@ -71,6 +71,7 @@ class HistoryWriter {
   void apply_erasures(const ErasureList& list);
   void set_city_start(CityStart city);
   void erase_character(ObjectId character);
+  void release_key(ObjectId owner, bool may_be_character);
   [[nodiscard]] bool purge_file(const std::set<ObjectId>& characters) {
     return eraser_.purge_file(characters);
   }

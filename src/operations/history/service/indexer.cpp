@@ -376,8 +376,12 @@ void Indexer::write_keys(const proto::Record& record, const Authority& authority
   add_key(record.claim_key().key());
   for (const proto::Transaction& transaction : record.session_record().batch().transactions()) {
     for (const proto::Operation& operation : transaction.operations()) {
-      if (operation.has_release_key())
-        writer_.erase_character(ObjectId{operation.release_key().object()});
+      if (operation.has_release_key()) {
+        const ObjectId id{operation.release_key().object()};
+        const Object* owner = authority.get_store().find(id);
+        writer_.release_key(
+            id, owner == nullptr || owner->data->kind() == proto::KIND_PLAYER_CHARACTER);
+      }
       const proto::Operation::FinishKeyClaim& claim = operation.finish_key_claim();
       if (claim.granted_key().empty()) continue;
       writer_.add_key(ObjectId{claim.object()}, claim.granted_key(), record.wall_time_us());
