@@ -1,6 +1,6 @@
 // In the example city, an erased user's character keeps its phone number, and its phone line and texts lead to it.
 import { execFileSync } from "node:child_process";
-import { Cluster, callAction, expectEqual, readExampleCity, requireCommand, waitUntil } from "../../harness/index.js";
+import { Cluster, awaitResultCode, callAction, expectEqual, readExampleCity, requireCommand, waitUntil } from "../../harness/index.js";
 
 const cluster = await Cluster.start({ hasConsole: true, files: readExampleCity() });
 const [ada, bob] = await cluster.connectClients("ada", "bob");
@@ -18,7 +18,6 @@ const countRows = (source) => Number(execFileSync("sqlite3", [file, `SELECT coun
 expectEqual("the characters with the number", countRows(`fields_character WHERE phone_number = ${from}`), 0);
 expectEqual("the lines of the erased character", countRows(`fields_phone_line WHERE owner = ${adaId}`), 0);
 expectEqual("the texts with the number", countRows(`fields_stored_text WHERE "from" = ${from} OR instr(conversation, '${from}')`), 0);
-const notices = [];
-bob.onEvent("notice", ({ text }) => notices.push(text));
-await callAction(bob, "text", { to: from, text: "hello" });
-await waitUntil("the sender learns that the text was not delivered", () => notices.some((text) => text.startsWith("Not delivered")));
+expectEqual("the objects with the number as their key", countRows(`objects WHERE unique_key = 'phone:${from}'`), 0);
+expectEqual("the search's results for the number", (await cluster.requireApi(`search?text=${from}`)).objects, []);
+expectEqual("the result of a text to the number", await awaitResultCode(bob.actions.call("text", { to: from, text: "hello" })), "refused");
