@@ -14,5 +14,9 @@
 - **A narrower rule,** which was not built, would run only the handlers of a new file while all other files are unchanged. It leaves the bug for
   every other edit. It also breaks a world that relies on the manual of 0.5.0, "An object that has run one `on_create` never runs another": a new
   file with a starter bonus would pay every existing character.
-- **Tests.** In `tests/system/reproductions`, `open/scripts/added_on_create_skips_existing.js` shows the bug. Any fix must also pass
+- **Fix,** after 0.6.0: such names. An object saves the names that it has run, and a query sends the names that it awaits, because only the scripts know
+  them. A kept call saves the names that had completed before it, so its retry repeats none, and includes a handler that was added meanwhile.
+  An edit with a further unnamed handler is ambiguous, so `apply` refuses it, where it had only warned.
+- **Rejected.** A Lua option for "only new objects". It would stay in the source and mean nothing later, so the decision is a flag of that one `apply`.
+- **Tests.** `NamedCreationTest`, and in `tests/system/reproductions`, `fixed/on_create/added_on_create_skips_existing.js`, `query_awaits_named_on_create.js`,
   `fixed/on_create/on_create_runs_twice.js` and `fixed/on_create/on_create_resets_field.js`, which failed with the attempt.

@@ -192,9 +192,12 @@ function nimbara.on_zone_leave(zone, handler) end
 ---It runs in the step after the object first becomes live; a dormant object's runs when a handler first
 ---needs it or queries its type, and a character's before its first on_login. The creating handler does
 ---not wait for it, so it can overwrite what that handler assigns.
+---The unnamed handlers of a type run together, once. A handler with a `name` runs once for each object under
+---that name, also for the objects that exist when it is added or renamed.
 ---@param type string
 ---@param handler fun(object: Object)
-function nimbara.on_create(type, handler) end
+---@param options? {name?: string}
+function nimbara.on_create(type, handler, options) end
 
 ---@param name string
 ---@param handler fun(object: Object, arguments: any, key: string)

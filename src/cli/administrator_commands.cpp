@@ -52,6 +52,7 @@ void run_apply(const ApplyArguments& arguments) {
   const Duration timeout = from_seconds(arguments.timeout_s);
   WorldUpdater updater(find_shard_addresses(arguments.cluster, arguments.timeout_s),
                        load_credentials(arguments.cluster));
+  if (arguments.skips_existing_objects) updater.allow_skipped_on_create();
   world::LevelBuilder levels = make_level_builder(arguments.cluster.directory);
   world::retry_until_saved([&] {
     world::EditBarrier barrier = updater.save_world(world, levels, timeout);

@@ -47,6 +47,8 @@ void add_apply_command(CLI::App& app) {
                     "Seconds to wait for each answer of the log, and then for the nodes");
   parser.add_flag("--no-wait", arguments.skips_wait,
                   "Exit once every shard has saved the files, before they are in effect");
+  parser.add_flag("--skip-existing-objects", arguments.skips_existing_objects,
+                  "Accept a further unnamed on_create, which only new objects of its type run");
 }
 
 }  // namespace

@@ -138,6 +138,7 @@ struct ApplyArguments {
   AdministratorAccess cluster;
   double timeout_s = 30;
   bool skips_wait = false;
+  bool skips_existing_objects = false;
 };
 
 void run_apply(const ApplyArguments& arguments);

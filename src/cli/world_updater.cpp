@@ -22,13 +22,6 @@ void print_change(const world::PlannedChange& plan) {
         "creates another.\n",
         key);
   }
-  for (const std::string& name : plan.types_with_added_on_create) {
-    std::cout << fmt::format(
-        "Warning: the type {} has an additional on_create, which its existing objects will not "
-        "run. "
-        "Update them in a migration, or characters in on_login.\n",
-        name);
-  }
   std::cout << fmt::format("Applied the world files as version {}; new placements: {}.\n",
                            plan.change.definition().version(), plan.created_keys.size())
             << std::flush;
@@ -133,6 +126,13 @@ proto::WorldDefinition WorldUpdater::update_first_shard(const world::World& worl
       std::cout << fmt::format("The world is up to date at version {}.\n", current.version())
                 << std::flush;
       return current;
+    }
+    if (!plan->types_with_added_on_create.empty() && !allows_skipped_on_create_) {
+      throw std::runtime_error(fmt::format(
+          "the type {} has an additional unnamed on_create, which its existing objects would not "
+          "run. To run it for them, register it with the option {{name = \"NAME\"}}. To skip them, "
+          "run `nimbara apply --skip-existing-objects`",
+          plan->types_with_added_on_create.front()));
     }
     const std::vector<world::PlannedChange> steps =
         world::plan_further_changes(world, std::move(*plan), chunks_);

@@ -24,6 +24,8 @@ class WorldUpdater {
   WorldUpdater(const ShardAddresses& addresses, const net::Credentials& credentials)
       : shard_count_(addresses.size()), clients_(addresses, credentials) {}
 
+  // Otherwise save_world refuses an edit with PlannedChange::types_with_added_on_create.
+  void allow_skipped_on_create() { allows_skipped_on_create_ = true; }
   // Saves `world` in every shard, and prints what it changes. `timeout` applies to each step.
   // Throws LogUnavailable, the errors of `levels`, or std::runtime_error if the log refuses the
   // change.
@@ -63,6 +65,7 @@ class WorldUpdater {
 
   std::size_t shard_count_;
   CityStatusClient clients_;
+  bool allows_skipped_on_create_ = false;
   // Both are of the latest save_world.
   assets::ChunkMap chunks_;
   Duration transfer_allowance_{};  // Extends the timeout of each step that copies its levels.

@@ -238,7 +238,7 @@ bool has_unready_character(const proto::IndexQuery& query, const proto::IndexPag
            const proto::ObjectData& data = entry.object().data();
            return (query.character_version() != 0 &&
                    data.state_version() != query.character_version()) ||
-                  (query.awaits_creation() && !read_is_initialized(data));
+                  (query.awaits_creation() && !read_is_initialized(data, query.creation_names()));
          });
 }
 

@@ -3,6 +3,7 @@
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/wire_format_lite.h>
 
+#include <algorithm>
 #include <optional>
 
 #include "core/containers.h"
@@ -75,13 +76,20 @@ bool is_service_character(const proto::ObjectData& data) {
   return state.ParseFromString(data.controller_state()) && state.access().is_service();
 }
 
-bool read_is_initialized(const proto::ObjectData& data) {
+bool has_run_creation(const proto::ScriptState& state, const std::string& name) {
+  return name.empty() ? state.is_initialized()
+                      : std::ranges::count(state.creation_names(), name) > 0;
+}
+
+bool read_is_initialized(const proto::ObjectData& data, const CreationNames& names) {
   if (is_service_character(data)) return true;
   const std::string_view bytes =
       find_field(data.server_state(), proto::ServerState::kScriptFieldNumber);
   proto::ScriptState state;
-  return state.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
-         state.is_initialized();
+  if (!state.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return false;
+  if (names.empty()) return state.is_initialized();
+  return std::ranges::all_of(names,
+                             [&](const auto& name) { return has_run_creation(state, name); });
 }
 
 proto::Value read_saved_field(const proto::ObjectData& data, const proto::FieldDefinition& field) {

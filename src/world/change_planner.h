@@ -17,7 +17,7 @@ struct PlannedChange {
   proto::ChangeDefinition change;
   std::vector<std::string> created_keys;
   std::vector<std::string> edited_keys;  // Created earlier; their objects don't change.
-  // The types that had an on_create and now have more. Their existing objects run none of them.
+  // The types that had an unnamed on_create and now have more. Their existing objects run none.
   std::vector<std::string> types_with_added_on_create;
   bool has_remaining_placements = false;  // They need another change.
 };

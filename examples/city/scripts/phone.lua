@@ -16,7 +16,7 @@ local function create_line(player)
   claim_number(nimbara.create_object("phone_line", {fields = {owner = player}}))
 end
 
-nimbara.on_create("character", create_line)
+nimbara.on_create("character", create_line, {name = "phone"}) -- With a name, it also runs for existing characters.
 nimbara.on_login(create_line) -- An imported character runs no on_create, and may lack a number.
 
 -- The outcome of a claim comes later, because another node may claim the same key meanwhile.

@@ -17,9 +17,9 @@ void apply_update(const proto::Operation::Update& update, proto::Object& object)
 
 }  // namespace
 
-void CreationReplay::add_object(proto::Object object) {
+void CreationReplay::add_object(proto::Object object, CreationNames names) {
   const ObjectId id{object.id()};
-  pending_objects_[id] = std::move(object);
+  pending_objects_[id] = {std::move(object), std::move(names)};
 }
 
 void CreationReplay::add_related_object(proto::Object object) {
@@ -40,10 +40,12 @@ void CreationReplay::apply_record(const proto::Record& record, const ObjectStore
     for (const proto::Operation& operation : transaction.operations())
       apply_operation(operation, is_creation);
     const auto actor = pending_objects_.find(ObjectId{transaction.actor()});
-    if (actor == pending_objects_.end() || !read_is_initialized(actor->second.data())) continue;
+    if (actor == pending_objects_.end() ||
+        !read_is_initialized(actor->second.object.data(), actor->second.names))
+      continue;
     // The later calls of a page may change it too.
     if (!related_ids_.empty()) related_ids_[actor->first] = false;
-    finished_objects_[actor->first] = std::move(actor->second);
+    finished_objects_[actor->first] = std::move(actor->second.object);
     pending_objects_.erase(actor);
   }
   std::erase_if(pending_objects_, [&](const auto& entry) { return !store.contains(entry.first); });
@@ -78,7 +80,7 @@ void CreationReplay::apply_operation(const proto::Operation& operation, bool is_
 
 proto::Object* CreationReplay::find_copy(std::uint64_t id, bool is_creation) {
   if (const auto pending = pending_objects_.find(ObjectId{id}); pending != pending_objects_.end())
-    return &pending->second;
+    return &pending->second.object;
   const auto finished = finished_objects_.find(ObjectId{id});
   if (!is_creation || finished == finished_objects_.end() || !related_ids_.contains(ObjectId{id}))
     return nullptr;

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "index/saved_fields.h"
 #include "objects/object_store.h"
 #include "protocol/index.pb.h"
 
@@ -17,8 +18,8 @@ class CreationReplay {
     finished,
   };
 
-  // `object` is uninitialized, and in its present state.
-  void add_object(proto::Object object);
+  // `object` is in its present state, and has yet to run some of the handlers with `names`.
+  void add_object(proto::Object object, CreationNames names);
   // `object` is initialized, and gets only the changes that the others' on_create calls make.
   void add_related_object(proto::Object object);
   void remove_object(ObjectId id);
@@ -31,11 +32,16 @@ class CreationReplay {
                                                             ObjectId id) const;
 
  private:
+  struct PendingObject {
+    proto::Object object;
+    CreationNames names;
+  };
+
   void apply_operation(const proto::Operation& operation, bool is_creation);
   // Returns nullptr unless an operation of such a transaction applies to the object.
   [[nodiscard]] proto::Object* find_copy(std::uint64_t id, bool is_creation);
 
-  std::map<ObjectId, proto::Object> pending_objects_;
+  std::map<ObjectId, PendingObject> pending_objects_;
   std::map<ObjectId, std::optional<proto::Object>> finished_objects_;  // Empty if it was deleted.
   std::map<ObjectId, bool> related_ids_;  // With whether another transaction has updated it.
 };

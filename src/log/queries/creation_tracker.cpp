@@ -25,38 +25,38 @@ void CreationTracker::handle_applied(const proto::Record& record, const ApplyRes
     arrivals_.remove_object(arrival_times_.front().second);
   }
   arrivals_.apply_record(record, authority_.get_store());
-  for (auto& [name, type] : types_) {
+  for (auto& [key, type] : types_) {
     for (const ApplyResult::Change& change : result.changes) {
       if (!change.is_movement_only &&
           (!change.before || type.next_key || type.numbers.contains(change.id))) {
         examine_object(type, change.id);
       }
       if (record.has_import_entries() && type.numbers.contains(change.id))
-        record_arrival(change.id, now);
+        record_arrival(change.id, type.names, now);
     }
   }
 }
 
-std::optional<std::uint64_t> CreationTracker::find_last_number(const proto::IndexSchema& schema) {
-  const auto [entry, is_new] = types_.try_emplace(schema.type_name());
+std::optional<std::uint64_t> CreationTracker::find_last_number(const proto::IndexSchema& schema,
+                                                               const CreationNames& names) {
+  const auto [entry, is_new] = types_.try_emplace(make_key(schema, names));
   if (is_new) {
-    entry->second = {schema, std::string(current_key_prefix)};
+    entry->second = {schema, names, std::string(current_key_prefix)};
     continue_scan(entry->second);
   }
   return entry->second.next_key ? std::nullopt : std::optional(last_number_);
 }
 
-bool CreationTracker::has_initialized(const proto::IndexSchema& schema,
-                                      std::uint64_t number) const {
-  const auto entry = types_.find(schema.type_name());
+bool CreationTracker::has_initialized(const proto::IndexQuery& query, std::uint64_t number) const {
+  const auto entry = types_.find(make_key(query.schema(), query.creation_names()));
   return entry != types_.end() && !entry->second.next_key &&
          (entry->second.ids.empty() || entry->second.ids.begin()->first > number);
 }
 
-std::vector<ObjectId> CreationTracker::collect_imports(const proto::IndexSchema& schema) const {
+std::vector<ObjectId> CreationTracker::collect_imports(const proto::IndexQuery& query) const {
   std::vector<ObjectId> ids;
   if (authority_.get_metadata().definition->districts().empty()) return ids;
-  for (const auto& [number, id] : types_.at(schema.type_name()).ids) {
+  for (const auto& [number, id] : types_.at(make_key(query.schema(), query.creation_names())).ids) {
     const Object& object = authority_.get_store().get(id);
     if (object.session == SessionId{} || object.grant_index != LogIndex{}) ids.push_back(id);
   }
@@ -67,7 +67,7 @@ Instant CreationTracker::poll(Instant now) {
   const bool is_wake_due = now >= next_wake_time_;
   if (is_wake_due) next_wake_time_ = now + wake_interval;
   Instant deadline = next_wake_time_;
-  for (auto& [name, type] : types_) {
+  for (auto& [key, type] : types_) {
     if (type.next_key) {
       continue_scan(type);
       deadline = now;
@@ -78,11 +78,18 @@ Instant CreationTracker::poll(Instant now) {
   return deadline;
 }
 
+CreationTracker::TypeKey CreationTracker::make_key(const proto::IndexSchema& schema,
+                                                   const CreationNames& names) {
+  TypeKey key{schema.type_name()};
+  key.insert(key.end(), names.begin(), names.end());
+  return key;
+}
+
 void CreationTracker::examine_object(TrackedType& type, ObjectId id) {
   const Object* object = authority_.get_store().find(id);
   if (object != nullptr && object->is_root() &&
       read_type_name(*object->data) == type.schema.type_name() &&
-      !read_is_initialized(*object->data)) {
+      !read_is_initialized(*object->data, type.names)) {
     if (type.numbers.emplace(id, last_number_ + 1).second) type.ids.emplace(++last_number_, id);
   } else if (const auto number = type.numbers.find(id); number != type.numbers.end()) {
     type.ids.erase(number->second);
@@ -90,9 +97,9 @@ void CreationTracker::examine_object(TrackedType& type, ObjectId id) {
   }
 }
 
-void CreationTracker::record_arrival(ObjectId id, Instant now) {
+void CreationTracker::record_arrival(ObjectId id, const CreationNames& names, Instant now) {
   if (arrival_times_.size() >= max_arrival_count) return;
-  arrivals_.add_object(to_proto(authority_.get_store().get(id)));
+  arrivals_.add_object(to_proto(authority_.get_store().get(id)), names);
   arrival_times_.emplace_back(now, id);
 }
 

@@ -8,10 +8,11 @@
 
 namespace nimbara::shard {
 
-PendingPage::PendingPage(proto::ShardPage page) : page_(std::move(page)) {
+PendingPage::PendingPage(proto::ShardPage page, const CreationNames& names)
+    : page_(std::move(page)) {
   for (const proto::IndexEntry& entry : page_.page().entries()) {
-    read_is_initialized(entry.object().data()) ? replay_.add_related_object(entry.object())
-                                               : replay_.add_object(entry.object());
+    read_is_initialized(entry.object().data(), names) ? replay_.add_related_object(entry.object())
+                                                      : replay_.add_object(entry.object(), names);
   }
 }
 

@@ -10,7 +10,7 @@ namespace nimbara::shard {
 
 class PendingPage {
  public:
-  explicit PendingPage(proto::ShardPage page);
+  PendingPage(proto::ShardPage page, const CreationNames& names);
 
   // Call it for each later accepted record, with the state after it.
   void apply_record(const proto::Record& record, const ObjectStore& store) {

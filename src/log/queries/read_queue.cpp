@@ -84,20 +84,20 @@ bool ReadQueue::awaits_creations(Read& read) {
   if (read.pending_page) return read.pending_page->is_waiting();
   const IndexSet::Index* index = authority_.get_state().indexes.find_index(read.query.schema());
   if (index == nullptr || !index->is_ready()) return false;  // Its page is unready.
-  if (!read.creation_number) read.creation_number = creations_.find_last_number(index->schema);
-  return !read.creation_number || !creations_.has_initialized(index->schema, *read.creation_number);
+  if (!read.creation_number)
+    read.creation_number = creations_.find_last_number(index->schema, read.query.creation_names());
+  return !read.creation_number || !creations_.has_initialized(read.query, *read.creation_number);
 }
 
 PendingPage ReadQueue::read_pending_page(const proto::IndexQuery& query, Instant now) {
   // An on_create may move its entry out of the page.
   proto::IndexQuery extended_query = query;
   extended_query.set_max_entry_count(
-      query.max_entry_count() +
-      std::min(creations_.count_objects(query.schema()), max_spare_entry_count));
+      query.max_entry_count() + std::min(creations_.count_objects(query), max_spare_entry_count));
   proto::ShardPage page = reader_.read_page(extended_query, now);
-  for (const ObjectId id : creations_.collect_imports(query.schema()))
+  for (const ObjectId id : creations_.collect_imports(query))
     page.add_uninitialized_imports(to_number(id));
-  return PendingPage(std::move(page));
+  return {std::move(page), query.creation_names()};
 }
 
 proto::ShardPage ReadQueue::read_arrivals(const proto::IndexQuery& query) const {
@@ -116,8 +116,7 @@ bool ReadQueue::answer_read(Read& read, Instant now, int& entry_count) {
     read.handle_page(read_arrivals(read.query));
     return true;
   }
-  const bool has_later_objects =
-      read.creation_number && creations_.count_objects(read.query.schema()) > 0;
+  const bool has_later_objects = read.creation_number && creations_.count_objects(read.query) > 0;
   if (!read.pending_page && has_later_objects) {
     read.pending_page = read_pending_page(read.query, now);
     if (read.pending_page->is_waiting()) return false;

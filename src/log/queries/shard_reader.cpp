@@ -7,8 +7,9 @@ namespace nimbara::shard {
 namespace {
 
 bool is_omitted(const proto::IndexQuery& query, const proto::ObjectData& data) {
-  return query.has_schema() && (is_service_character(data) ||
-                                (query.skips_creation_wait() && !read_is_initialized(data)));
+  return query.has_schema() &&
+         (is_service_character(data) ||
+          (query.skips_creation_wait() && !read_is_initialized(data, query.creation_names())));
 }
 
 }  // namespace

@@ -96,7 +96,8 @@ std::optional<proto::ShardPage::TransitEntry> TransitTable::describe_root(
   std::optional<std::string> key = make_query_key(query, root);
   if (!key) return std::nullopt;
   if (key->starts_with(outdated_key_prefix)) reply.set_is_ready(false);
-  if (query.has_schema() && query.awaits_creation() && !read_is_initialized(*root.data)) {
+  if (query.has_schema() && query.awaits_creation() &&
+      !read_is_initialized(*root.data, query.creation_names())) {
     transit.set_awaits_creation(true);
     transit.mutable_entry()->set_key(std::move(*key));
     return transit;

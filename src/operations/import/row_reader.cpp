@@ -8,6 +8,7 @@
 #include "game/transaction/custom_fields.h"
 #include "game/transaction/objects.h"
 #include "protocol/codec/accounts.h"
+#include "script/bindings/saved_state.h"
 
 namespace nimbara::data_import {
 namespace {
@@ -138,7 +139,9 @@ void RowReader::read_root(Section& section, const proto::TypeDefinition& type) {
     section.report("width_m", "the door is wider than every door of the world's files");
   if (!set_.runs_on_create) {
     proto::ServerState state = game::get_server_state(root.data());
-    state.mutable_script()->set_is_initialized(true);
+    std::set<std::string> names = creation_names_[type.name()];
+    names.emplace();  // Also for a later first unnamed handler.
+    script::set_creation_names(*state.mutable_script(), names);
     root.mutable_data()->set_server_state(state.SerializeAsString());
   }
   for (const proto::Object& object : placement.objects) {

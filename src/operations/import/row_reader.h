@@ -4,6 +4,7 @@
 #include "core/containers.h"
 #include "operations/import/item_rows.h"
 #include "operations/import/row_source.h"
+#include "script/bindings/validation.h"
 #include "world/object_reader.h"
 
 namespace nimbara::data_import {
@@ -37,6 +38,8 @@ class RowReader {
   game::Content content_{definition_};
   world::GeometryReader geometry_{definition_, content_.get_message()};
   world::ObjectReader objects_{geometry_, std::bind_front(&RowReader::read_placeholder, this)};
+  std::map<std::string, std::set<std::string>> creation_names_ =
+      script::list_creation_names(content_);
   RowSet set_;
   std::deque<ItemRow> items_;
   HashMap<std::string, Origin> origins_;                   // By row key.

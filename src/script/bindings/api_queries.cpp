@@ -188,6 +188,15 @@ int push_page(lua_State* state, Invocation& invocation, const proto::IndexQuery&
   return 2;
 }
 
+void set_awaited_creation(const Invocation& invocation, const std::string& type_name,
+                          proto::IndexQuery& query) {
+  if (!invocation.must_await_creation(type_name)) return;
+  query.set_awaits_creation(true);
+  const std::set<std::string> names = invocation.get_handlers().list_creation_names(type_name);
+  if (names != std::set<std::string>{""})
+    query.mutable_creation_names()->Assign(names.begin(), names.end());
+}
+
 int query_index(lua_State* state, Invocation& invocation) {
   const std::string type_name = read_name(state, 1);
   const std::string index_name = read_name(state, 2);
@@ -198,14 +207,14 @@ int query_index(lua_State* state, Invocation& invocation) {
   if (index == type->indexes().end())
     raise_error(state, fmt::format("type '{}' has no index '{}'", type_name, index_name));
   proto::IndexQuery query = read_index_query(state, 3, make_index_schema(*type, *index));
-  query.set_awaits_creation(invocation.must_await_creation(type_name));
+  set_awaited_creation(invocation, type_name, query);
   return push_page(state, invocation, query);
 }
 
 int list_online_players(lua_State* state, Invocation& invocation) {
   const std::string type_name(character_type_name);
   proto::IndexQuery query = read_online_query(state, 1);
-  query.set_awaits_creation(invocation.must_await_creation(type_name));
+  set_awaited_creation(invocation, type_name, query);
   if (const auto* type = invocation.get_transaction().get_content().find_type(type_name))
     query.set_character_version(type->version());
   return push_page(state, invocation, query);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "script/bindings/values.h"
+#include "script/sandbox/limits.h"
 
 namespace nimbara::script {
 namespace {
@@ -68,6 +69,22 @@ ActionOptions read_action_options(lua_State* state) {
           lua_toboolean(state, first + 2) != 0, lua_toboolean(state, first + 3) != 0};
 }
 
+// `handlers` are the type's earlier ones.
+std::string read_creation_name(lua_State* state, std::span<const Handler> handlers) {
+  const int index = push_options(state, 3, {"name"});
+  if (lua_isnil(state, index)) return "";
+  std::string name = read_text(state, index, max_creation_name_byte_count);
+  if (name.empty()) raise_error(state, "the name of an on_create is empty");
+  if (std::ranges::count(handlers, name, &Handler::creation_name) > 0)
+    raise_error(state, fmt::format("the type has two on_create with the name '{}'", name));
+  if (std::ssize(handlers) - std::ranges::count(handlers, "", &Handler::creation_name) ==
+      max_creation_name_count) {
+    raise_error(state,
+                fmt::format("the type has over {} named on_create", max_creation_name_count));
+  }
+  return name;
+}
+
 }  // namespace
 
 std::string describe_handler(HandlerType type, const std::string& name) {
@@ -99,6 +116,13 @@ void HandlerTable::push_all(lua_State* state) const {
 std::span<const Handler> HandlerTable::find(HandlerType type, const std::string& name) const {
   const auto entry = handlers_.find({type, name});
   return entry == handlers_.end() ? std::span<const Handler>{} : entry->second;
+}
+
+std::set<std::string> HandlerTable::list_creation_names(const std::string& type_name) const {
+  std::set<std::string> names;
+  for (const Handler& handler : find(HandlerType::create, type_name))
+    names.insert(handler.creation_name);
+  return names;
 }
 
 bool HandlerTable::has_any(HandlerType type) const {
@@ -136,6 +160,9 @@ int HandlerTable::register_handler(lua_State* state) {
     if (!handler.options.is_privileged && !has_target_parameter(state, function_index))
       table.untargeted_actions_.insert(name);
   }
+  if (type == HandlerType::create)
+    handler.creation_name = read_creation_name(state, table.find(type, name));
+  table.has_named_creation_ |= !handler.creation_name.empty();
   lua_pushvalue(state, function_index);
   handler.reference = luaL_ref(state, LUA_REGISTRYINDEX);
   std::vector<Handler>& handlers = table.handlers_[{type, name}];

@@ -49,6 +49,7 @@ struct Handler {
   int reference = 0;  // In the Lua registry.
   ActionOptions options;
   std::uint32_t version = 0;  // The version of a migration.
+  std::string creation_name;  // The name of an on_create, or "".
 };
 
 class HandlerTable {
@@ -65,13 +66,17 @@ class HandlerTable {
   }
   // In the order of registration; migrations ascend by version.
   [[nodiscard]] std::span<const Handler> find(HandlerType type, const std::string& name = {}) const;
+  // Returns the distinct creation_name of the type's on_create handlers.
+  [[nodiscard]] std::set<std::string> list_creation_names(const std::string& type_name) const;
   [[nodiscard]] bool has_any(HandlerType type) const;
+  [[nodiscard]] bool has_named_creation() const { return has_named_creation_; }
 
  private:
   static int register_handler(lua_State* state);
 
   std::map<std::pair<HandlerType, std::string>, std::vector<Handler>> handlers_;
   std::set<std::string> untargeted_actions_;
+  bool has_named_creation_ = false;
 };
 
 }  // namespace nimbara::script

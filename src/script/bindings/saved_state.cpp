@@ -19,6 +19,17 @@ void set_script_state(game::Transaction& transaction, ObjectId root, proto::Scri
   transaction.set_state(root, server_state);
 }
 
+std::set<std::string> get_creation_names(const proto::ScriptState& state) {
+  std::set<std::string> names(state.creation_names().begin(), state.creation_names().end());
+  if (state.is_initialized()) names.emplace();
+  return names;
+}
+
+void set_creation_names(proto::ScriptState& state, const std::set<std::string>& names) {
+  state.set_is_initialized(names.contains(""));
+  state.mutable_creation_names()->Assign(names.upper_bound(""), names.end());
+}
+
 void raise_definition_version(proto::ScriptState& state, std::uint64_t definition_version) {
   state.set_definition_version(std::max(state.definition_version(), definition_version));
 }

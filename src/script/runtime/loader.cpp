@@ -185,8 +185,9 @@ std::vector<LoadError> validate_scripts(proto::Content& content,
       load_scripts(sandbox, handlers, game::Content(content), load_budget);
   for (proto::TypeDefinition& type : *content.mutable_types()) {
     if (create_handler_counts != nullptr)
-      create_handler_counts->emplace(type.name(),
-                                     handlers.find(HandlerType::create, type.name()).size());
+      create_handler_counts->emplace(
+          type.name(), std::ranges::count(handlers.find(HandlerType::create, type.name()), "",
+                                          &Handler::creation_name));
     std::set<std::uint32_t> versions;
     for (const Handler& migration : handlers.find(HandlerType::migration, type.name()))
       versions.insert(migration.version);
@@ -195,6 +196,18 @@ std::vector<LoadError> validate_scripts(proto::Content& content,
   const std::set<std::string>& actions = handlers.get_untargeted_actions();
   content.mutable_untargeted_actions()->Assign(actions.begin(), actions.end());
   return errors;
+}
+
+std::map<std::string, std::set<std::string>> list_creation_names(const game::Content& content) {
+  Sandbox sandbox;
+  HandlerTable handlers;
+  std::map<std::string, std::set<std::string>> names;
+  if (!load_scripts(sandbox, handlers, content, node_load_budget).empty()) return names;
+  for (const proto::TypeDefinition& type : content.get_message().types())
+    names[type.name()] = handlers.list_creation_names(type.name());
+  const std::string character_name(game::character_type_name);
+  names[character_name] = handlers.list_creation_names(character_name);
+  return names;
 }
 
 }  // namespace nimbara::script

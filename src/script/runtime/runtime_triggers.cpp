@@ -28,18 +28,30 @@ void replace_timer(game::Transaction& transaction, const Timer& timer,
 }  // namespace
 
 bool Runtime::needs_initialization(const Object& root, const proto::ScriptState& state) const {
-  return !state.is_initialized() && handlers_.has_any(HandlerType::create) &&
-         !handlers_.find(HandlerType::create, game::get_type_name(root)).empty() &&
+  if (state.is_initialized() ? !handlers_.has_named_creation()
+                             : !handlers_.has_any(HandlerType::create)) {
+    return false;
+  }
+  const auto has_run = [&](const Handler& handler) {
+    return has_run_creation(state, handler.creation_name);
+  };
+  return !std::ranges::all_of(handlers_.find(HandlerType::create, game::get_type_name(root)),
+                              has_run) &&
          !is_service_character(*root.data);
 }
 
 Outcome Runtime::run_initialization(game::Transaction& transaction, Host& host) {
   const Object root = transaction.get_actor();
   proto::ScriptState script_state = get_script_state(root);
-  script_state.set_is_initialized(true);
+  Call call = make_call(HandlerType::create, game::get_type_name(root), root.id);
+  std::set<std::string> names = get_creation_names(script_state);
+  call.mutable_completed_creation_names()->Assign(names.begin(), names.end());
+  names.merge(handlers_.list_creation_names(call.name()));
+  set_creation_names(script_state, names);
+  const bool has_kept_call = has_kept_create_call(script_state);
   set_script_state(transaction, root.id, std::move(script_state));
-  return run_call(transaction, host,
-                  make_call(HandlerType::create, game::get_type_name(root), root.id));
+  if (has_kept_call) return {};  // Its retry includes the added handlers.
+  return run_call(transaction, host, std::move(call));
 }
 
 Outcome Runtime::run_presence_change(game::Transaction& transaction, Host& host, int index) {
@@ -126,11 +138,15 @@ Outcome Runtime::retry_call(game::Transaction& transaction, Host& host, ObjectId
   const Call call = state.failed_calls(index);
   state.mutable_failed_calls()->DeleteSubrange(index, 1);
   // A later reload may restore the handler. No other call may wait for that.
-  const bool is_notification = get_handler_type(call) == HandlerType::incapacitation ||
-                               get_handler_type(call) == HandlerType::movement_violation;
-  if (!is_notification && handlers_.find(get_handler_type(call), call.name()).empty()) {
-    if (get_handler_type(call) != HandlerType::create) return {.is_postponed = true};
-    state.clear_is_initialized();
+  const HandlerType type = get_handler_type(call);
+  const bool is_notification =
+      type == HandlerType::incapacitation || type == HandlerType::movement_violation;
+  if (type == HandlerType::create) {
+    std::set<std::string> names = handlers_.list_creation_names(call.name());
+    names.insert(call.completed_creation_names().begin(), call.completed_creation_names().end());
+    set_creation_names(state, names);
+  } else if (!is_notification && handlers_.find(type, call.name()).empty()) {
+    return {.is_postponed = true};
   }
   return invoke_call(transaction, host, call, [&] { set_script_state(transaction, id, state); });
 }
@@ -147,13 +163,18 @@ Outcome Runtime::run_migration(game::Transaction& transaction, ObjectId id) {
 Outcome Runtime::invoke_call(game::Transaction& transaction, Host& host, const Call& call,
                              const std::function<void()>& remove_cause) {
   const HandlerType type = get_handler_type(call);
+  std::vector<Handler> handlers;
+  for (const Handler& handler : handlers_.find(type, call.name())) {
+    if (std::ranges::count(call.completed_creation_names(), handler.creation_name) == 0)
+      handlers.push_back(handler);
+  }
   Outcome outcome =
       invoke(transaction, &host, type, call.name(),
              [&](lua_State* state, Invocation& invocation, proto::ActionResult& /*result*/) {
                // First, because the handler may delete the subject or send it in a message.
                if (remove_cause) remove_cause();
                for (const proto::Value& argument : call.arguments()) push_value(state, argument);
-               invocation.call_handlers(handlers_.find(type, call.name()), call.arguments_size());
+               invocation.call_handlers(handlers, call.arguments_size());
              });
   // A refusal is final, but it has undone the removal too.
   if (remove_cause && outcome.result.code() != proto::RESULT_OK && !outcome.has_failed())

@@ -36,6 +36,8 @@ inline constexpr int max_value_depth = 16;
 inline constexpr std::size_t max_value_byte_count = 8'192;  // Serialized.
 // With the fields, these leave room in a state section for the built-in rules.
 inline constexpr std::size_t max_timer_byte_count = 4'096;
+inline constexpr int max_creation_name_count = 32;  // For one type.
+inline constexpr std::size_t max_creation_name_byte_count = 32;
 inline constexpr int max_unfinished_claim_count = 16;
 inline constexpr int max_incapacitation_call_count = 16;
 inline constexpr int max_violation_call_count = 4;
