@@ -226,7 +226,9 @@ TEST_F(WorldCommandsTest, UpReportsTheCompletionOfAnEditAndAFurtherOnCreate) {
 
   std::ofstream(path_ / "scripts/car.lua") << handler << handler;
 
-  commands_.wait_for_output(pid, "Warning: the type car has an additional on_create");
+  commands_.wait_for_output(pid, "stays as it is, because the type car has an additional unnamed");
+  std::ofstream(path_ / "scripts/car.lua")
+      << handler << "nimbara.on_create('car', function() end, {name = 'paint'})";
   commands_.wait_for_output(pid, "Version 2 is in effect everywhere");
   for (const std::uint32_t shard : {0U, 1U}) {
     EXPECT_THAT(fetch_shard_status(shard).nodes(),

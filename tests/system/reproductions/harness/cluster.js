@@ -94,9 +94,9 @@ export class Cluster extends ProcessGroup {
     for (const name of [names].flat()) fs.rmSync(`${this.directory}/data/${name}`, { recursive: true });
   }
 
-  async applyFiles(files = {}) {
+  async applyFiles(files = {}, ...options) {
     this.writeFiles(files);
-    await requireCommand("apply", this.directory);
+    await requireCommand("apply", this.directory, ...options);
   }
 
   // Unlike applyFiles, it waits for no node.

@@ -18,7 +18,7 @@ const cluster = await Cluster.start({ tables: '[types.phone]\nkind = "item"', sc
 const client = await cluster.connectClient("ada");
 await waitUntil("on_create has paid", () => client.privateState.balance === 1500);
 for (let index = 1; index < versions.length; ++index) {
-  await cluster.applyFiles({ "scripts/main.lua": `${versions[IS_CONTROL ? 0 : index]}nimbara.define_action("version_${index}", function() end)` });
+  await cluster.applyFiles({ "scripts/main.lua": `${versions[IS_CONTROL ? 0 : index]}nimbara.define_action("version_${index}", function() end)` }, "--skip-existing-objects");
   await waitUntil("the node has loaded the edit", async () => (await client.actions.call(`version_${index}`)).isOk);
 }
 await callAction(client, "ping");
