@@ -243,6 +243,10 @@ function nimbara.on_incapacitation(handler) end
 ---@param handler fun(player: Object, violation: MovementViolation)
 function nimbara.on_movement_violation(handler) end
 
+---Runs after a staff return has taken goods from `holder`, the outermost holder. It can't prevent the return.
+---@param handler fun(holder: Object, recipient: Object)
+function nimbara.on_staff_return(handler) end
+
 ---Edits the saved fields of an object whose version is below `version`. Each version needs one.
 ---`fields` has the fields and defaults that the type had in that version, so a dormant object ends like
 ---one that stayed live. A field that is new in `version` is nil. Values for names that the type never

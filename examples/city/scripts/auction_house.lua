@@ -30,13 +30,31 @@ local function close_listing(listing, recipient)
   nimbara.delete_object(listing)
 end
 
+local function close_unless_on_sale(listing)
+  if not is_on_sale(listing) then close_listing(listing, listing.fields.seller) end
+end
+
+-- A query shows neither a listing's items nor its seller's state, so such a listing closes itself.
+nimbara.on_staff_return(function(holder)
+  if holder.type == "listing" then close_unless_on_sale(holder) end
+end)
+
+nimbara.on_message("check_listing", close_unless_on_sale)
+
+nimbara.before_character_delete(function(seller)
+  for _, entry in ipairs(nimbara.query_index("listing", "by_seller", {equal = {seller = seller}, limit = MAX_LISTING_COUNT})) do
+    nimbara.send_message(seller, entry.object, "check_listing")
+  end
+end)
+
 -- With item=, the cheapest listings of that type; otherwise the player's own.
 nimbara.define_action("listings", function(player, arguments)
   local index, equal = "by_seller", {seller = player}
   if check.get_value(arguments, "item") ~= nil then
     index, equal = "by_price", {item_type = check.get_item_type(arguments, "item")}
   end
-  -- Each read of a distant listing or seller borrows it, so only the page's first offer is checked.
+  -- An erasure of the seller resets the price, so those listings come first. Each read of a distant listing or
+  -- seller borrows it, so the checks end at the page's first offer.
   local has_offer = false
   return list_page("listing", index, {equal = equal}, arguments, function(entry)
     if not has_offer then

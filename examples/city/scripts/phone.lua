@@ -52,6 +52,7 @@ end)
 
 -- A message also reaches an offline character. An event does not, so the inbox keeps the text.
 nimbara.on_message("text", function(player, message)
+  if player.is_deleted then nimbara.refuse("the character is deleted") end
   local inbox = player.fields.inbox
   if #inbox >= MAX_INBOX_SIZE then nimbara.refuse("the inbox is full") end
   local entry = {from = message.arguments.from, text = message.arguments.text, sender = message.arguments.sender}

@@ -29,6 +29,7 @@ constexpr std::pair<const char*, HandlerType> functions[] = {
     {"before_damage", HandlerType::before_damage},
     {"on_incapacitation", HandlerType::incapacitation},
     {"on_movement_violation", HandlerType::movement_violation},
+    {"on_staff_return", HandlerType::staff_return},
 };
 
 // Returns an error message, or "" if `name` suits a handler of that type.

@@ -33,6 +33,7 @@ enum class HandlerType : std::uint8_t {
   movement_violation,
   before_login,
   before_character_delete,
+  staff_return,
 };
 
 // Returns a text such as "on_timer('expire')".

@@ -98,9 +98,11 @@ class Runtime {
                                    const proto::Message& message,
                                    const proto::MessagePayload::HealthChange& attack,
                                    std::span<const Vector3> path);
-  // Both run no handler. They save a call in its subject, for retry_call, if a script handles it.
+  // These run no handler. They save a call in its subject, for retry_call, if a script handles it.
   void queue_violation(game::Transaction& transaction, ObjectId character,
                        const proto::Value& description) const;
+  // Call it after `transaction` has received `message`, which may be a staff return from the actor.
+  void queue_staff_return(game::Transaction& transaction, const proto::Message& message) const;
   // Throws game::Refusal if a target would exceed max_incapacitation_call_count.
   void queue_incapacitations(game::Transaction& transaction) const;
 

@@ -1,6 +1,7 @@
-// The handlers of damage, incapacitations and movement violations.
+// The handlers of damage, and those that the built-in rules queue.
 #include "game/actions/combat.h"
 #include "game/actions/health.h"
+#include "game/transaction/events.h"
 #include "game/transaction/objects.h"
 #include "script/bindings/api.h"
 #include "script/runtime/runtime.h"
@@ -63,6 +64,27 @@ void Runtime::queue_violation(game::Transaction& transaction, ObjectId character
   if (handlers_.has_any(type) &&
       count_kept_calls(transaction.get_object(character), type) < max_violation_call_count)
     queue_call(transaction, type, character, description);
+}
+
+// No script may prevent a return, so a call that doesn't fit is omitted.
+void Runtime::queue_staff_return(game::Transaction& transaction,
+                                 const proto::Message& message) const {
+  constexpr HandlerType type = HandlerType::staff_return;
+  proto::MessagePayload payload;
+  if (!handlers_.has_any(type) || message.is_returned() ||
+      transaction.get_record().result() != proto::RESULT_OK ||
+      !payload.ParseFromString(message.payload())) {
+    return;
+  }
+  const proto::MessagePayload::Staff& staff = payload.staff();
+  if (!staff.command().has_restore() || staff.is_delivery() || staff.has_result() ||
+      count_kept_calls(transaction.get_actor(), type) >= max_staff_return_call_count) {
+    return;
+  }
+  const ObjectId recipient{staff.command().restore().recipient()};
+  std::ignore = transaction.try_apply_rule([&] {
+    queue_call(transaction, type, transaction.get_actor_id(), game::make_object_value(recipient));
+  });
 }
 
 void Runtime::require_incapacitation_capacity(const game::Transaction& transaction) const {

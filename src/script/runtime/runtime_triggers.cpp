@@ -139,8 +139,9 @@ Outcome Runtime::retry_call(game::Transaction& transaction, Host& host, ObjectId
   state.mutable_failed_calls()->DeleteSubrange(index, 1);
   // A later reload may restore the handler. No other call may wait for that.
   const HandlerType type = get_handler_type(call);
-  const bool is_notification =
-      type == HandlerType::incapacitation || type == HandlerType::movement_violation;
+  const bool is_notification = type == HandlerType::incapacitation ||
+                               type == HandlerType::movement_violation ||
+                               type == HandlerType::staff_return;
   if (type == HandlerType::create) {
     std::set<std::string> names = handlers_.list_creation_names(call.name());
     names.insert(call.completed_creation_names().begin(), call.completed_creation_names().end());

@@ -41,6 +41,7 @@ inline constexpr std::size_t max_creation_name_byte_count = 32;
 inline constexpr int max_unfinished_claim_count = 16;
 inline constexpr int max_incapacitation_call_count = 16;
 inline constexpr int max_violation_call_count = 4;
+inline constexpr int max_staff_return_call_count = 16;
 inline constexpr std::size_t max_return_call_byte_count = 8'192;
 // Beyond it, queued logins and zone changes keep their order only per zone.
 inline constexpr std::size_t max_ordered_change_byte_count = 6'144;

@@ -153,6 +153,8 @@ void PartitionWriter::receive_message(const proto::Message& message,
     transaction.set_barrier_indexes(barrier_indexes);
     game::receive_message(transaction, key.first,
                           pose_history_.get_path(store_.get(transaction.get_actor_id())));
+    if (const script::Runtime* runtime = context_.scripts.get_runtime())
+      runtime->queue_staff_return(transaction, message);
   };
   if (!consume_message(message, rule)) refuse_message(message);
 }
