@@ -43,8 +43,8 @@ void add_metrics_options(CLI::App& parser, LogAccess& access) {
   add_address_option(parser, "--metrics", access.metrics_address,
                      "Serve /metrics, /healthz and /readyz here")
       ->check(check_plaintext);
-  parser.add_flag("--allow-plaintext-metrics",
-                  "Serve those beyond loopback, without TLS: on a private network");
+  parser.add_flag("--allow-plaintext-metrics")
+      ->description("Serve those beyond loopback, without TLS: on a private network");
 }
 
 std::string check_local_path(const std::string& text) {
