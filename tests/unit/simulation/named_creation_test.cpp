@@ -1,4 +1,5 @@
 // An on_create with a name runs once for each object, whenever it is added.
+#include "script/bindings/validation.h"
 #include "tests/unit/simulation/script_fixture.h"
 
 namespace nimbara::simulation {
