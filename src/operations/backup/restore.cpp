@@ -212,6 +212,16 @@ void purge_databases(const storage::Path& root, std::set<ObjectId> characters,
     console::OperationLog(console_directory).erase_personal_data(characters, erasures);
 }
 
+// Removes the erased characters' personal keys from the history, and returns their owners. Call it
+// before those characters' data leaves `state`.
+std::set<ObjectId> drop_personal_keys(const history::CityState& state,
+                                      history::HistoryWriter& writer) {
+  std::set<ObjectId> owners =
+      list_personal_key_owners(writer.get_erasure_progress().erased_characters, state);
+  for (const ObjectId id : owners) writer.release_key(id, /*may_be_character=*/false);
+  return owners;
+}
+
 // The list beside a backup may also have the erasures of other cities.
 history::ErasureList read_city_erasures(const RestoreOptions& options,
                                         const history::CityState& state) {
@@ -236,9 +246,7 @@ void write_replicas(storage::FileSystem& file_system, const RestoreOptions& opti
   // Purged characters count too, because the copy of the console's database may be older.
   const std::set<ObjectId> erased_characters =
       indexer.get_writer().get_erasure_progress().erased_characters;
-  const std::set<ObjectId> key_owners = list_personal_key_owners(erased_characters, state);
-  for (const ObjectId id : key_owners)
-    indexer.get_writer().release_key(id, /*may_be_character=*/false);
+  const std::set<ObjectId> key_owners = drop_personal_keys(state, indexer.get_writer());
   std::random_device device;
   for (ShardId shard{}; to_number(shard) < addresses.size(); shard = get_successor(shard)) {
     if (options.check_interruption) options.check_interruption();
@@ -289,6 +297,7 @@ RestoreResult write_cluster_data(storage::FileSystem& file_system,
   history::extend_erasure_list(history::get_erasure_file(directory.get_root()), further_erasures);
   for (const auto& [character, erasure_time_us] : further_erasures)
     indexer.get_writer().erase_character(character.id);
+  drop_personal_keys(state, indexer.get_writer());
   reconcile_users(indexer.get_writer().get_erasure_progress().erased_characters, state);
   if (time_us) {
     result.later_restrictions =

@@ -92,8 +92,10 @@ void reconcile_users(const std::set<ObjectId>& erased_characters, history::CityS
   };
   if (std::ranges::any_of(erased_characters,
                           [&](ObjectId id) { return get_directory().keys.has_key(id); })) {
-    edit_shards(state,
-                [&](proto::ShardState& shard) { erase_personal_data(erased_characters, shard); });
+    const std::set<ObjectId> key_owners = list_personal_key_owners(erased_characters, state);
+    edit_shards(state, [&](proto::ShardState& shard) {
+      erase_personal_data(erased_characters, shard, key_owners);
+    });
   }
   proto::ShardState rows;
   get_directory().metadata.users.save_rows(rows);

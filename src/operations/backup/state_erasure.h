@@ -16,7 +16,7 @@ namespace nimbara::backup {
 // Covers every copy of an object: live, dormant, sealed, lent or in a message. `key_owners` is the
 // result of list_personal_key_owners, because shard 0 has the keys of the other shards' objects.
 void erase_personal_data(const std::set<ObjectId>& characters, proto::ShardState& state,
-                         const std::set<ObjectId>& key_owners = {});
+                         const std::set<ObjectId>& key_owners);
 // An item on its way to a recovery account may be a copy from before its holder's erasure.
 void erase_recovered_items(const std::set<ObjectId>& characters, RepairedCut& cut);
 // They refer to the former city's logs. Every saved membership precedes the new city's events.

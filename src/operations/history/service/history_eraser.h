@@ -25,6 +25,9 @@ class HistoryEraser {
   // the first call of set_city_start, it only keeps the list.
   void apply_list(const ErasureList& list);
   void set_city_start(CityStart city);
+  // For the characters that the caller erases itself: purge_file removes their names from free
+  // text.
+  void add_names(const ErasureList& list) { list_.insert(list.begin(), list.end()); }
   void erase_character(ObjectId character);
   // An erasure has taken the key of `owner`: an erased character, or an object with a personal key.
   // `may_be_character` decides if the history lacks that key.

@@ -70,6 +70,7 @@ class HistoryWriter {
   // HistoryEraser describes these. Call purge_file right after a commit.
   void apply_erasures(const ErasureList& list);
   void set_city_start(CityStart city);
+  void add_erased_names(const ErasureList& list) { eraser_.add_names(list); }
   void erase_character(ObjectId character);
   void release_key(ObjectId owner, bool may_be_character);
   [[nodiscard]] bool purge_file(const std::set<ObjectId>& characters) {

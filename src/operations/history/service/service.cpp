@@ -367,6 +367,7 @@ class HistoryService::Implementation final : public FollowerProcess {
 
   void erase_characters(const ErasureList& list) {
     if (purge_) return deferred_erasures_.insert(list.begin(), list.end());
+    indexer_.get_writer().add_erased_names(list);
     for (const auto& [character, time_us] : list) {
       indexer_.get_writer().erase_character(character.id);
       if (Indexer* provisional = find_provisional_indexer())
