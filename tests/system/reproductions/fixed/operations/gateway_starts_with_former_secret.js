@@ -2,7 +2,7 @@
 // secret, and rejects new tokens. With --credentials it uses the copy's directory. --control makes the copy after the rotation.
 // Variants: --credentials
 import fs from "node:fs";
-import { Cluster, IS_CONTROL, allocateAddress, expectEqual, hasOption, requireCommand, waitUntil } from "../../harness/index.js";
+import { Cluster, IS_CONTROL, allocateAddress, expectEqual, hasOption, requireCommand, sleep, waitUntil } from "../../harness/index.js";
 
 const cluster = await Cluster.start({ hasConsole: true });
 const copyDirectory = `${cluster.directory}/copy`;
@@ -13,13 +13,13 @@ const formerToken = cluster.makeToken("ada");
 copyCredentials();
 for (const role of ["gateway", "administrator"]) cluster.writeFiles({ [`credentials/${role}/token_secret`]: "5a".repeat(32) });
 if (IS_CONTROL) copyCredentials();
-const token = await requireCommand("token", "ada", cluster.directory);
-await cluster.connectClient("ada", { token });
-await cluster.requireApi("announce", { text: "The secret is rotated." });
+const token = cluster.makeToken("ada");
+await waitUntil("the first gateway has the new secret", () => cluster.startClient("bob").ready.then(() => true, () => false));
+await sleep(2500); // The console announces its secret once per second.
 
 const access = hasOption("--credentials")
   ? ["--credentials", `${copyDirectory}/credentials/gateway`, "--replicas", cluster.replicas.join(",")]
-  : ["--join", await requireCommand("join-token", "edge", copyDirectory, "--role", "gateway")];
+  : ["--join", await requireCommand("join-token", "edge", copyDirectory, "--gateway")];
 const address = `ws://${allocateAddress()}`;
 cluster.commandLines.set("edge", ["gateway", "--listen", address, ...access]);
 cluster.startProcesses("edge");
