@@ -71,6 +71,8 @@ export class Replay extends ObjectTable {
     if (verdict !== "VERDICT_ACCEPTED") {
       this.observer.count(verdict);
       if (is_rejected) this.#sessions.delete(record.session_record?.session);
+      // A batch of a former owner has a stale epoch or a closed session, so no fault explains this.
+      if (verdict === "VERDICT_STALE_TICK") this.observer.report("P7", "a batch has a stale tick");
       if (grants.length + departures.length > 0)
         this.observer.report("P3", `a record with ${verdict} has grants`);
       return;
