@@ -20,8 +20,8 @@ Two more seeds failed only with changes that never reached main in that form. Ne
 
 ## The long audits
 
-`tests/audit/run.sh --long --seed 61` passed at 6e488811, with a longest wait of 4.0 s. Its log had four batches with `VERDICT_STALE_TICK`. They were not traced,
-and that commit lacks the fix of [the NPC that stepped twice](bugs/rising-npc-steps-twice.md).
+`tests/audit/run.sh --long --seed 61` passed at 6e488811, with a longest wait of 4.0 s. Its log had four batches with `VERDICT_STALE_TICK`. That commit
+lacks the fix of [the NPC that stepped twice](bugs/rising-npc-steps-twice.md#the-long-audit), which explains them.
 
 `tests/audit/run.sh --long --shard-count 4 --seed 62` ended without a verdict at 6e488811, at a load average of about 50. After its eighth fault, the backlog of
 actions did not clear within 60 s. The log shows no hang: each of the 40 players completed 44 to 125 actions in that minute, but single script actions waited up to 31 s.

@@ -6,3 +6,13 @@
 - **Wrong guess:** the longer catch-up of NPCs, and then the test of a parked group's members. The NPC's height in the last checkpoint showed the cause.
 - **Fix:** The list skips a root that has stepped early.
 - **Test:** `LevelMovementTest.NpcThatRisesToTheFloorStepsOncePerSlot`. The seed passes with only this change.
+
+## The long audit
+
+The long audit of seed 61 had four batches with `VERDICT_STALE_TICK` at 6e488811, whose only difference in `src/` from release 0.6.0 is this fix. Its logs were gone.
+
+- A reading of the writer's ticks found no other way to two rows in one tick. At first the rise seemed impossible too, because the audit's city has no raised floor.
+- The same seed at 0.6.0 had no such verdict in about 110,000 records, but a checkpoint had a pedestrian at z = -7 quanta. The wanderers of the demo's level dip up to 23 mm
+  below the ground at the foot of a ramp, and then rise. A replay of the heights found 13 such rises in that run.
+
+The audit had only counted the verdict, and now fails on it.
