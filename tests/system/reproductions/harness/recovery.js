@@ -71,6 +71,16 @@ export function shrinkLog(cluster, shard) {
   fs.appendFileSync(`${cluster.directory}/cluster.toml`, '[history]\ncheckpoint_interval = "256KiB"\n');
 }
 
+// Stops the shard, and removes the older checkpoint that its leader keeps while another shard is fenced, as a change of leaders does.
+export async function removeKeptCheckpoints(cluster, shard) {
+  const names = cluster.listReplicaNames(shard);
+  await cluster.stopProcesses(names.filter((name) => cluster.isRunning(name)), "SIGTERM");
+  for (const directory of names.map((name) => `${cluster.directory}/data/${name}`).filter(fs.existsSync)) {
+    const files = fs.readdirSync(directory).filter((file) => file.endsWith(".checkpoint")).sort();
+    for (const file of files.slice(0, -2)) fs.rmSync(`${directory}/${file}`);
+  }
+}
+
 export async function growLog(client, kibCount) {
   for (let index = 0; index < kibCount / 8; ++index) await callAction(client, "ping", randomBytes(4000).toString("hex"));
 }

@@ -3,7 +3,7 @@
 // repeated request pays again. The sizes are 1/256 of the defaults. In --control district 1 stays idle after the recovery.
 import fs from "node:fs";
 import { Cluster, IS_CONTROL, expectEqual, sleep, teleportPlayer, waitUntil } from "../../harness/index.js";
-import { forceRecovery, growLog, restoreInPlace, shrinkLog } from "../../harness/recovery.js";
+import { forceRecovery, growLog, removeKeptCheckpoints, restoreInPlace, shrinkLog } from "../../harness/recovery.js";
 
 const cluster = await Cluster.start({ shardCount: 2, hasConsole: true, configureProcesses: (stoppedCluster) => shrinkLog(stoppedCluster, 1) });
 const bob = await cluster.connectClient("bob");
@@ -20,6 +20,7 @@ await forceRecovery(cluster, 0, false, async () => {
 if (!IS_CONTROL) await growLog(bob, 768);
 bob.abortSession();
 fs.rmSync(`${cluster.directory}/history`, { recursive: true }); // Its checkpoint would let the repair read the import.
+await removeKeptCheckpoints(cluster, 1);
 console.log(await restoreInPlace(cluster));
 await cluster.waitForConsole();
 await waitUntil("the repeated request has a result", async () => ![202, 503].includes((await sendOrder()).status));

@@ -4,7 +4,7 @@
 import fs from "node:fs";
 import { execFileSync } from "node:child_process";
 import { Cluster, IS_CONTROL, callAction, expectEqual, requireCommand, requireOk, teleportPlayer, waitUntil } from "../../harness/index.js";
-import { forceRecovery, growLog, restoreInPlace, shrinkLog } from "../../harness/recovery.js";
+import { forceRecovery, growLog, removeKeptCheckpoints, restoreInPlace, shrinkLog } from "../../harness/recovery.js";
 
 const cluster = await Cluster.start({ shardCount: 2, hasConsole: true, tables: '[types.ring]\nkind = "item"', configureProcesses(stoppedCluster) {
   shrinkLog(stoppedCluster, 0);
@@ -27,6 +27,7 @@ if (!IS_CONTROL) await growLog(ada, 768);
 for (const client of [ada, bob, carl]) client.abortSession();
 await cluster.stopProcesses([0, 1].flatMap((shard) => cluster.listReplicaNames(shard)), "SIGTERM");
 fs.rmSync(`${cluster.directory}/history`, { recursive: true });
+await removeKeptCheckpoints(cluster, 0);
 console.log(await restoreInPlace(cluster));
 const file = `${cluster.directory}/export.sqlite`;
 await requireCommand("export", cluster.directory, "-o", file);

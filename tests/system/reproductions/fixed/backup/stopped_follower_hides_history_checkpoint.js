@@ -7,7 +7,7 @@ import { randomBytes } from "node:crypto";
 import fs from "node:fs";
 import { execFileSync } from "node:child_process";
 import { Cluster, IS_CONTROL, callAction, expectEqual, requireCommand, requireOk, teleportPlayer, waitUntil } from "../../harness/index.js";
-import { forceRecovery, growLog, restoreInPlace, shrinkLog } from "../../harness/recovery.js";
+import { forceRecovery, growLog, removeKeptCheckpoints, restoreInPlace, shrinkLog } from "../../harness/recovery.js";
 
 const cluster = await Cluster.start({ shardCount: 2, hasConsole: true, tables: '[types.ring]\nkind = "item"', configureProcesses: (stoppedCluster) => shrinkLog(stoppedCluster, 0) });
 await cluster.waitForVoters(0, 3);
@@ -39,6 +39,7 @@ for (const name of names) {
   const segments = fs.readdirSync(directory).filter((file) => file.endsWith(".segment"));
   assert.ok(segments.some((file) => fs.readFileSync(`${directory}/${file}`).includes(marker)), `${name} has trimmed the record before the gift`);
 }
+await removeKeptCheckpoints(cluster, 0);
 console.log(await restoreInPlace(cluster));
 const file = `${cluster.directory}/export.sqlite`;
 await requireCommand("export", cluster.directory, "-o", file);
