@@ -21,7 +21,21 @@ That tester found two more faults of the merged logs:
 
 **Cost.** Two more replays of each replica's log after a gap, and of a whole archive if that is needed.
 
-**Still open,** without an archive. A running console moves its checkpoint on. Once every state from before a lost import is gone, no file has
-the object that was sent. A seal names only ids, so two cities in which the sent ring had different fields since before their oldest segments have equal
-files. Keeping more checkpoints would only move that limit. The repair prints the route, and that anything on it may be lost.
+## A running district trimmed the transfer
+
+The manual lets the other districts run until the repair, and two checkpoints are only minutes of a busy log. A running console moves its checkpoint on too.
+So an operator who took a quarter of an hour lost the characters that had just crossed.
+
+| Option | Verdict |
+|---|---|
+| More checkpoints for everybody | It only moves the limit, and costs disk at all times. |
+| Keep one from the `FenceShard` on | Too late: the lost imports precede the outage, and the forced recovery may follow it by an hour. |
+| A cursor record while a shard is down | Every replica would keep the checkpoint. It needs a way to remove a cursor, and so a new rule in the log and in both oracles. Not built. |
+| **The leader keeps its oldest checkpoint while another shard is silent or fenced** | No record. The repair reads every replica, so one copy suffices. It costs one checkpoint, and at most `--reader-log-size` of log. |
+
+Test: `fixed/backup/running_district_trims_lost_transfer.js`. Four of the tests above now remove that checkpoint, so that they still need their own fixes.
+
+**Still open,** without an archive: after a change of that leader, beyond that size, or if the survivor was behind by more than a checkpoint interval.
+The last case has no fix. Once every state from before a lost import is gone, no file has the object that was sent. A seal names only ids, so two cities in which
+the sent ring had different fields since before their oldest segments have equal files. The repair prints the route, and that anything on it may be lost.
 `open/backup/repair_loses_trimmed_transfer.js` is expected to fail.

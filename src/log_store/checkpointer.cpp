@@ -75,13 +75,14 @@ std::string serialize_state(AuthoritySnapshot state) {
 
 Checkpointer::Checkpointer(Environment& environment, raft::Node& node, const Authority& authority,
                            storage::DataDirectory directory, std::uint64_t replica_id,
-                           Schedule schedule)
+                           Schedule schedule, std::function<bool()> has_stopped_shard)
     : environment_(environment),
       node_(node),
       authority_(authority),
       directory_(std::move(directory)),
       replica_id_(replica_id),
       schedule_(schedule),
+      has_stopped_shard_(std::move(has_stopped_shard)),
       next_checkpoint_cost_(schedule.first_byte_count) {}
 
 void Checkpointer::count_applied_entry(const raft::Entry& entry) {
@@ -149,8 +150,9 @@ void Checkpointer::start_trim() {
   }
   environment_.run_in_background(
       WorkQueue::checkpoints,
-      [directory = directory_, replica_id = replica_id_, reader_index] {
-        directory.trim(replica_id, reader_index);
+      [directory = directory_, replica_id = replica_id_, reader_index,
+       keeps_oldest_checkpoint = has_stopped_shard_()] {
+        directory.trim(replica_id, reader_index, keeps_oldest_checkpoint);
       },
       [] {});
 }

@@ -1,6 +1,8 @@
 // A replica's background work other than log writes.
 #pragma once
 
+#include <functional>
+
 #include "authority/apply/authority.h"
 #include "core/process.h"
 #include "log_store/snapshot_buffer.h"
@@ -26,8 +28,12 @@ class Checkpointer {
     std::uint64_t segment_byte_count = 0;
   };
 
+  // While `has_stopped_shard` returns true, the oldest checkpoint stays. If a forced recovery of
+  // that shard loses its last imports, a repair finds their objects only by a replay from before
+  // them.
   Checkpointer(Environment& environment, raft::Node& node, const Authority& authority,
-               storage::DataDirectory directory, std::uint64_t replica_id, Schedule schedule);
+               storage::DataDirectory directory, std::uint64_t replica_id, Schedule schedule,
+               std::function<bool()> has_stopped_shard);
 
   void count_applied_entry(const raft::Entry& entry);
   // Starts a checkpoint at the next advance_checkpoint, if that shortens a restart.
@@ -58,6 +64,7 @@ class Checkpointer {
   storage::DataDirectory directory_;
   std::uint64_t replica_id_;
   Schedule schedule_;
+  std::function<bool()> has_stopped_shard_;
   std::uint64_t applied_byte_count_ = 0;
   std::uint64_t replay_cost_ = 0;        // applied_byte_count_, plus a constant for each entry.
   std::uint64_t checkpointed_cost_ = 0;  // replay_cost_ at the latest checkpoint.

@@ -126,9 +126,17 @@ void DataDirectory::write_checkpoint(const CheckpointView& checkpoint) const {
       file_system_, make_path(to_number(checkpoint.position.index), checkpoint_extension), parts);
 }
 
-void DataDirectory::trim(std::uint64_t replica_id, std::optional<LogIndex> reader_index) const {
-  const auto indexes = list_files(checkpoint_extension);
+void DataDirectory::trim(std::uint64_t replica_id, std::optional<LogIndex> reader_index,
+                         bool keeps_oldest_checkpoint) const {
+  auto indexes = list_files(checkpoint_extension);
   if (indexes.size() < checkpoint_generation_count) return;
+  if (keeps_oldest_checkpoint && indexes.size() > checkpoint_generation_count &&
+      list_files(segment_extension).size() * options_.segment_byte_count <=
+          options_.reader_log_byte_count) {
+    const LogIndex oldest_index{indexes.front()};
+    reader_index = std::min(oldest_index, reader_index.value_or(oldest_index));
+    indexes.erase(indexes.begin());
+  }
   const std::size_t obsolete_count = indexes.size() - checkpoint_generation_count;
   try {
     if (!options_.archive_directory.empty()) {

@@ -54,8 +54,10 @@ class DataDirectory {
   // Encodes it without a copy of its state.
   void write_checkpoint(const CheckpointView& checkpoint) const;
   // Drops all but two checkpoints, and the segments beyond the retained size that precede both.
-  // The entries from `reader_index` on stay, within reader_log_byte_count.
-  void trim(std::uint64_t replica_id, std::optional<LogIndex> reader_index = {}) const;
+  // The entries from `reader_index` on stay, within reader_log_byte_count. So do the oldest
+  // checkpoint and the entries after it, with `keeps_oldest_checkpoint`.
+  void trim(std::uint64_t replica_id, std::optional<LogIndex> reader_index = {},
+            bool keeps_oldest_checkpoint = false) const;
   // Unless a spare file exists, writes `byte_count` more bytes of one, so that the next
   // segment overwrites instead of growing.
   void extend_spare_segment(std::uint64_t byte_count) const;

@@ -81,7 +81,8 @@ class ReplicaProcess::Implementation final : public RecordLog {
         committer_(environment, node_, directory, std::move(replica.writer)),
         checkpointer_(environment, node_, authority_, directory, identity_.replica_id,
                       make_schedule(options_, node_.get_membership(),
-                                    node_.get_snapshot_metadata(get_applied_index()).term)),
+                                    node_.get_snapshot_metadata(get_applied_index()).term),
+                      [this] { return service_.has_stopped_shard(); }),
         peers_(
             environment, node_, options_.address, identity_.replica_id, identity_.cluster_id,
             [this](std::uint64_t cluster_id) {

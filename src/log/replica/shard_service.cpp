@@ -191,6 +191,9 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
     return requests_.is_empty() ? std::min(deadline, stage_deadline) : poll_time_;
   }
 
+  [[nodiscard]] bool has_stopped_shard() {
+    return leader_ && leader_->get_districts().get_links().has_stopped_shard();
+  }
   [[nodiscard]] const shard::StageSupervisor& get_stages() const { return stages_; }
   [[nodiscard]] shard::DistanceMeter& get_distances() { return distances_; }
 
@@ -513,6 +516,8 @@ std::optional<std::string_view> ShardService::find_stalled_stage() const {
 Duration ShardService::get_stage_lateness(Instant now) const {
   return implementation_->get_stages().get_lateness(now);
 }
+
+bool ShardService::has_stopped_shard() const { return implementation_->has_stopped_shard(); }
 
 shard::PeerDistance ShardService::measure_peer_distance(Instant now) {
   return implementation_->get_distances().measure_distance(now);

@@ -58,6 +58,8 @@ class ShardService {
   [[nodiscard]] std::optional<std::string_view> find_stalled_stage() const;
   // Returns for how long a leader's stages wait for a CPU, as LatenessMonitor does.
   [[nodiscard]] Duration get_stage_lateness(Instant now) const;
+  // As ShardLinks::has_stopped_shard. Only a leader has such links.
+  [[nodiscard]] bool has_stopped_shard() const;
   // As DistanceMeter::measure_distance.
   [[nodiscard]] shard::PeerDistance measure_peer_distance(Instant now);
 

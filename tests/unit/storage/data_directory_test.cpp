@@ -52,6 +52,24 @@ TEST(DataDirectoryTest, TrimmingBoundsFilesAndArchivesCheckpoints) {
   EXPECT_EQ(merge_numbered_files(disk.file_system, directories, checkpoint_extension).size(), 21U);
 }
 
+TEST(DataDirectoryTest, KeepsTheOldestCheckpointAndItsEntriesWithinTheReaderLimit) {
+  TestDisk disk;
+  for (std::uint64_t index = 20; index <= 400; index += 20) {
+    disk.append_entries(index - 19, index);
+    disk.store_checkpoint(make_position(index));
+    disk.directory.trim(test_replica_id, {}, /*keeps_oldest_checkpoint=*/index > 100);
+  }
+  EXPECT_THAT(disk.list_files(checkpoint_extension), ElementsAre(80, 380, 400));
+  EXPECT_LT(disk.directory.make_reader(test_replica_id).scan_log().base_index, LogIndex{80});
+
+  DataDirectory(disk.file_system,
+                {"/data", "/archive", 400, 1'000, /*reader_log_byte_count=*/4'000})
+      .trim(test_replica_id, {}, /*keeps_oldest_checkpoint=*/true);
+
+  EXPECT_THAT(disk.list_files(checkpoint_extension), ElementsAre(380, 400));
+  EXPECT_LE(disk.list_files(segment_extension).size(), 9U);
+}
+
 TEST(DataDirectoryTest, FailedArchiveWriteKeepsFilesForTheNextTrim) {
   TestDisk disk;
   for (std::uint64_t index = 20; index <= 400; index += 20) {

@@ -1,6 +1,6 @@
-// Ada sends a ring to Bob in district 1, and Carl travels there. A forced recovery of shard 1 loses both imports, and district 0 keeps
-// running until no checkpoint precedes them. `restore --from-replicas` loses the ring and Carl's character. The sizes are 1/256 of the
-// defaults. In --control district 0 stays idle after the recovery.
+// Ada sends a ring to Bob in district 1, and Carl travels there. A forced recovery of shard 1 loses both imports. District 0 keeps running,
+// and changes its leader, which alone had kept a checkpoint from before them. `restore --from-replicas` loses the ring and Carl's character.
+// The sizes are 1/256 of the defaults. In --control district 0 stays idle after the recovery.
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import { execFileSync } from "node:child_process";
@@ -21,7 +21,14 @@ await forceRecovery(cluster, 1, false, async () => {
   await callAction(carl, "ping");
   await cluster.stopProcesses("console", "SIGTERM");
 });
-if (!IS_CONTROL) await growLog(ada, 768);
+if (!IS_CONTROL) {
+  await growLog(ada, 768);
+  const leaderName = await cluster.findLeaderName(0);
+  await cluster.stopProcesses(leaderName, "SIGTERM");
+  cluster.startProcesses(leaderName);
+  await cluster.waitForVoters(0, 3);
+  await growLog(ada, 768);
+}
 for (const client of [ada, bob, carl]) client.abortSession();
 await cluster.stopProcesses([0, 1].flatMap((shard) => cluster.listReplicaNames(shard)), "SIGTERM");
 fs.rmSync(`${cluster.directory}/history`, { recursive: true });

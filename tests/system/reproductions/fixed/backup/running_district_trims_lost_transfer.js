@@ -1,0 +1,31 @@
+// Ada sends a ring to Bob in district 1, and Carl travels there. A forced recovery of shard 1 loses both imports, and district 0 keeps
+// running for three checkpoints. `restore --from-replicas` loses the ring and Carl's character. The sizes are 1/256 of the defaults.
+// In --control district 0 stays idle after the recovery.
+import fs from "node:fs";
+import { execFileSync } from "node:child_process";
+import { Cluster, IS_CONTROL, callAction, expectEqual, requireCommand, requireOk, teleportPlayer, waitUntil } from "../../harness/index.js";
+import { forceRecovery, growLog, restoreInPlace, shrinkLog } from "../../harness/recovery.js";
+
+const cluster = await Cluster.start({ shardCount: 2, hasConsole: true, tables: '[types.ring]\nkind = "item"', configureProcesses: (stoppedCluster) => shrinkLog(stoppedCluster, 0) });
+const [ada, bob, carl] = await cluster.connectClients("ada", "bob", "carl");
+await teleportPlayer(bob, 1900, 50);
+await growLog(ada, 2048);
+await cluster.waitForHistory(ada);
+const ring = await callAction(ada, "mint", { type: "ring" });
+const carlId = carl.self.id;
+await forceRecovery(cluster, 1, false, async () => {
+  await requireOk(ada.actions.remoteGive(bob.self.id, ring));
+  await waitUntil("Bob has the ring", () => bob.privateState.inventory.length === 1);
+  await teleportPlayer(carl, 1900, 60);
+  await callAction(carl, "ping");
+  await cluster.stopProcesses("console", "SIGTERM");
+});
+if (!IS_CONTROL) await growLog(ada, 768);
+for (const client of [ada, bob, carl]) client.abortSession();
+await cluster.stopProcesses([0, 1].flatMap((shard) => cluster.listReplicaNames(shard)), "SIGTERM");
+fs.rmSync(`${cluster.directory}/history`, { recursive: true });
+console.log(await restoreInPlace(cluster));
+const file = `${cluster.directory}/export.sqlite`;
+await requireCommand("export", cluster.directory, "-o", file);
+const hasObject = (id) => Number(execFileSync("sqlite3", [file, `SELECT count(*) FROM objects WHERE id = ${id}`])) === 1;
+expectEqual("whether the repaired city has the ring and Carl", [hasObject(ring), hasObject(carlId)], [true, true]);
