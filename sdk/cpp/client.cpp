@@ -292,7 +292,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
     }
     observer_.handle_frame({LogIndex{frame.index()}, Slot{frame.slot()}, frame.has_welcome(),
                             changes.removals, changes.updates, positions_,
-                            changes.discarded_objects, frame.is_view_incomplete()});
+                            changes.discarded_objects, frame.is_view_incomplete(), frame.view()});
     if (frame.has_private_change()) observer_.handle_private_state(private_state_);
     if (has_inspection_changed && inspection_request == inspection_request_)
       observer_.handle_inspection(inspection_);

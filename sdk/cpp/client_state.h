@@ -71,6 +71,7 @@ struct ViewFrame {
   // The last states of the removed objects; with is_reset, of the whole previous view.
   std::span<const ViewObject> discarded_objects;
   bool is_view_incomplete = false;  // Until a later frame, the view may lack objects in range.
+  std::string_view encoded_view;    // Frame.view as received, for a recording.
 };
 
 struct HeldItem {
