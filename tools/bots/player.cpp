@@ -69,7 +69,7 @@ Player::Player(Environment& environment, ClientOptions options,
       options_(std::move(options)) {
   if (!identity) return;
   recorder_.emplace(environment, std::move(*identity), options_.gateway_addresses,
-                    std::move(yield_thread));
+                    std::move(yield_thread), options_.decodes_only_own_group);
 }
 
 Player::~Player() = default;

@@ -1,8 +1,11 @@
 #include "tools/bots/session_recorder.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "protocol/codec/message_fingerprint.h"
+#include "view_decoder.h"
 
 namespace nimbara::bench {
 namespace {
@@ -32,9 +35,10 @@ std::optional<ConnectionEventType> to_history_type(nimbara::ConnectionEvent::Typ
 
 SessionRecorder::SessionRecorder(Environment& environment, ClientHistory identity,
                                  std::vector<std::string> gateway_addresses,
-                                 std::function<void()> yield_thread)
+                                 std::function<void()> yield_thread, bool decodes_only_own_group)
     : environment_(environment),
       recorder_(std::move(identity)),
+      stores_frames_(decodes_only_own_group && recorder_.is_sampled()),
       gateway_addresses_(std::move(gateway_addresses)),
       yield_thread_(std::move(yield_thread)) {}
 
@@ -70,6 +74,46 @@ void SessionRecorder::record_private_state(const PrivateState& state) {
 
 void SessionRecorder::record_frame(const ViewFrame& frame, const Client& client) {
   const Instant time = stamp_event();
+  instance_ = client.get_private_state().pose.instance;
+  recorder_.record_frame_timing({time, stamp_lag_.value_or(Duration{}),
+                                 environment_.get_time() - time, message_fingerprint_});
+  if (stores_frames_) {
+    stored_frames_.push_back({time, instance_, frame.is_reset, std::string(frame.encoded_view)});
+  } else {
+    record_view(time, frame, client.get_view());
+  }
+}
+
+// A session's first frame resets the view, so one decoder serves all sessions.
+void SessionRecorder::decode_stored_frames() {
+  yield_thread_ = {};
+  sdk::ViewDecoder decoder(/*decodes_only_own_group=*/false);
+  for (; !stored_frames_.empty(); stored_frames_.pop_front()) {
+    StoredFrame& stored = stored_frames_.front();
+    proto::Frame message;
+    message.set_view(std::move(stored.encoded_view));
+    if (stored.is_reset) message.mutable_welcome();
+    sdk::ViewChanges changes;
+    if (const std::optional<std::string> error = decoder.apply_frame(message, changes)) {
+      throw std::runtime_error(fmt::format("a sampled bot can't decode a frame: {}", *error));
+    }
+    instance_ = stored.instance;
+    record_view(stored.time,
+                {.is_reset = stored.is_reset,
+                 .removals = changes.removals,
+                 .updates = changes.updates,
+                 .discarded_objects = changes.discarded_objects},
+                decoder.get_objects());
+  }
+}
+
+ClientHistory SessionRecorder::take_history() && {
+  decode_stored_frames();
+  return std::move(recorder_).take_history();
+}
+
+void SessionRecorder::record_view(Instant time, const ViewFrame& frame,
+                                  std::span<const ViewObject> objects) {
   recorder_.begin_frame(time);
   record_discarded_objects(frame.discarded_objects);
   if (frame.is_reset) {
@@ -77,9 +121,6 @@ void SessionRecorder::record_frame(const ViewFrame& frame, const Client& client)
   } else {
     for (const ObjectId id : frame.removals) recorder_.record_view_removal(id);
   }
-  instance_ = client.get_private_state().pose.instance;
-  recorder_.record_frame_timing({time, stamp_lag_.value_or(Duration{}),
-                                 environment_.get_time() - time, message_fingerprint_});
   if (recorder_.is_sampled()) {
     for (const ObjectUpdate& update : frame.updates) recorder_.prefetch_object(update.view_index);
   }
@@ -91,8 +132,7 @@ void SessionRecorder::record_frame(const ViewFrame& frame, const Client& client)
     count_lookup();
     const std::uint32_t hash =
         update.has_new_details
-            ? hash_public_state(
-                  client.get_view()[update.view_index].details->serialized_public_state)
+            ? hash_public_state(objects[update.view_index].details->serialized_public_state)
             : recorder_.get_public_state_hash(update.id, update.view_index);
     recorder_.record_view_update(make_state(update, hash), update.view_index);
   }

@@ -11,9 +11,12 @@ namespace nimbara::bench {
 class SessionRecorder {
  public:
   // A gateway's index in the history is its index in `gateway_addresses`. Unless it is empty,
-  // `yield_thread` runs between the parts of a large frame, so that other bots can send.
+  // `yield_thread` runs between the parts of a large frame, so that other bots can send. If the
+  // client `decodes_only_own_group`, a sampled one's frames are stored, and take_history decodes
+  // them.
   SessionRecorder(Environment& environment, ClientHistory identity,
-                  std::vector<std::string> gateway_addresses, std::function<void()> yield_thread);
+                  std::vector<std::string> gateway_addresses, std::function<void()> yield_thread,
+                  bool decodes_only_own_group = false);
 
   void record_login(Instant scheduled_time);
   void record_close_request();
@@ -33,9 +36,20 @@ class SessionRecorder {
   void end_event() { stamp_lag_.reset(); }
   void prefetch_state() const { recorder_.prefetch_state(); }
 
-  [[nodiscard]] ClientHistory take_history() && { return std::move(recorder_).take_history(); }
+  // Throws std::runtime_error if a stored frame is malformed.
+  [[nodiscard]] ClientHistory take_history() &&;
 
  private:
+  struct StoredFrame {
+    Instant time;
+    InstanceId instance{};
+    bool is_reset = false;
+    std::string encoded_view;
+  };
+
+  // `objects` is the view after the frame.
+  void record_view(Instant time, const ViewFrame& frame, std::span<const ViewObject> objects);
+  void decode_stored_frames();
   // Counts one lookup of an object in the recorder, and yields after every few hundred.
   void count_lookup();
   [[nodiscard]] Instant stamp_event();
@@ -44,6 +58,8 @@ class SessionRecorder {
 
   Environment& environment_;
   ClientRecorder recorder_;
+  bool stores_frames_;
+  std::deque<StoredFrame> stored_frames_;
   std::vector<std::string> gateway_addresses_;
   std::function<void()> yield_thread_;
   std::size_t lookup_count_ = 0;

@@ -8,10 +8,11 @@
 // targets. A scenario with `degrade_network` or `oscillate_at_boundary` needs one process, and
 // `gateway_with_most_sessions` counts only the bots of the first.
 //
-// With `run.light_bots`, the bots outside the recording tenth decode only what their own group
-// needs. They keep their sockets, TLS, inputs, results and gateway switches, and the checker still
-// audits each one's own character. Only the tenth then checks the tick order of the skipped
-// objects, so leave the option off in a scenario that tests correctness.
+// With `run.light_bots`, the bots decode only what their own group needs. They keep their sockets,
+// TLS, inputs, results and gateway switches, and the checker still audits each one's own character.
+// The recording tenth also stores its frames, and decodes them after the run. Only the tenth then
+// checks the tick order of other objects, so leave the option off in a scenario that tests
+// correctness.
 //
 // All bots of such a run take their targets from an index of the generated world, in which the bots
 // publish their positions and vehicles, so the servers can't tell the two kinds apart. Objects that
@@ -76,7 +77,9 @@ FleetOptions make_fleet_options(const ClusterDirectory& directory,
 }
 
 BotFleet::BotFleet(Workload& workload, const FleetOptions& options)
-    : gateway_count_(options.gateway_addresses.size()), threads_(options.thread_cpus.size()) {
+    : gateway_count_(options.gateway_addresses.size()),
+      thread_cpus_(options.thread_cpus),
+      threads_(options.thread_cpus.size()) {
   const std::size_t bot_count = options.player_indexes.size();
   check_descriptor_limit(bot_count);
   const Scenario& scenario = workload.get_scenario();
@@ -86,13 +89,16 @@ BotFleet::BotFleet(Workload& workload, const FleetOptions& options)
     }
   }
   const std::vector<bool> is_sampled = draw_sample(workload, options.player_indexes);
+  // A sampled bot costs more, so every thread gets equally many of either kind.
+  std::array<std::size_t, 2> assigned_counts{
+      0, static_cast<std::size_t>(std::ranges::count(is_sampled, false))};
   for (std::size_t index = 0; index < bot_count; ++index) {
     const std::size_t player_index = options.player_indexes[index];
     const std::string token = sign_token(
         {workload.get_world().players[player_index].account,
          WallTime::clock::now() + token_lifetime, needs_privilege(workload, player_index)},
         options.token_secret);
-    BotThread& thread = threads_[index % threads_.size()];
+    BotThread& thread = threads_[assigned_counts.at(is_sampled[index] ? 1 : 0)++ % threads_.size()];
     net::Host& host =
         thread.add_host({.gateway_authority_file = options.gateway_authority_file,
                          .dial_overrides = add_downlink_routes(
@@ -137,12 +143,24 @@ void BotFleet::log_out(Duration timeout) {
   for (const BotThread& thread : threads_) thread.wait_until(deadline);
 }
 
-std::vector<ClientHistory> BotFleet::stop_and_take_histories() {
+void BotFleet::stop_bots() {
   for (BotThread& thread : threads_) thread.request_stop();
   for (BotThread& thread : threads_) thread.join();
-  std::vector<ClientHistory> histories;
-  histories.reserve(bots_.size());
-  for (const auto& bot : bots_) histories.push_back(std::move(*bot).take_history());
+}
+
+std::vector<ClientHistory> BotFleet::take_histories() {
+  std::vector<ClientHistory> histories(bots_.size());
+  std::atomic<std::size_t> next_index = 0;
+  std::vector<std::future<void>> workers;
+  workers.reserve(thread_cpus_.size());
+  for (const std::vector<int>& cpus : thread_cpus_) {
+    workers.push_back(std::async(std::launch::async, [&] {
+      const ScopedAffinity affinity(cpus);
+      for (std::size_t index = next_index++; index < bots_.size(); index = next_index++)
+        histories[index] = std::move(*bots_[index]).take_history();
+    }));
+  }
+  for (std::future<void>& worker : workers) worker.get();
   return histories;
 }
 

@@ -58,10 +58,13 @@ class BotFleet {
   // Logs every bot out, and waits at most `timeout` for that.
   void log_out(Duration timeout);
   // Closes every connection without a logout. Rethrows an exception of a bot.
-  [[nodiscard]] std::vector<ClientHistory> stop_and_take_histories();
+  void stop_bots();
+  // Requires stop_bots. With light bots it takes seconds, since it decodes the sampled views.
+  [[nodiscard]] std::vector<ClientHistory> take_histories();
 
  private:
   std::size_t gateway_count_;
+  std::vector<std::vector<int>> thread_cpus_;
   TcpProxy downlink_proxy_;
   ClientLinksByAddress gateway_links_;
   std::vector<std::unique_ptr<Bot>> bots_;

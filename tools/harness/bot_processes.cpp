@@ -157,7 +157,8 @@ void BotProcesses::run_child(Workload& workload, const FleetOptions& options, Co
     control.connection_change_count = status.connection_change_count;
     std::this_thread::sleep_for(control_interval);
   }
-  save_history({.clients = fleet.stop_and_take_histories()}, history_file);
+  fleet.stop_bots();
+  save_history({.clients = fleet.take_histories()}, history_file);
 }
 
 }  // namespace nimbara::bench

@@ -77,13 +77,14 @@ class ClusterRun {
     FaultInjector injector(workload_, cluster_, proxy_, machines_, fleet);
     monitor_load(fleet, injector);
     bot_processes_.request_stop();
-    outcome_.history.clients = fleet.stop_and_take_histories();
+    fleet.stop_bots();
     record.faults = injector.finish();
     record.final_reads = monitor_.fetch_final_reads();
     std::ranges::move(operations_.finish_load(record.final_reads),
                       std::back_inserter(outcome_.crashes));
     collect_crashes(&injector);
     cluster_.stop_all();
+    outcome_.history.clients = fleet.take_histories();
     std::ranges::move(bot_processes_.take_histories(),
                       std::back_inserter(outcome_.history.clients));
     for (const ProcessId id : list_server_processes(cluster_)) {

@@ -173,8 +173,9 @@ History run_bots(Workload& workload, const ClusterDirectory& directory, const Sh
                std::ranges::count(scenario.movement_phases, MovementPattern::oscillate_at_boundary,
                                   &MovementPhase::pattern) > 0,
                history.harness);
-  history.clients = fleet.stop_and_take_histories();
+  fleet.stop_bots();
   if (is_first_share) history.harness.final_reads = monitor.fetch_final_reads();
+  history.clients = fleet.take_histories();
   return history;
 }
 
