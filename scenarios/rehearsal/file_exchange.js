@@ -1,6 +1,6 @@
 // Moves a rehearsal's files between its machines. Each machine keeps what it receives in one directory.
 import { createHash, randomUUID, timingSafeEqual } from "node:crypto";
-import { once } from "node:events";
+import { EventEmitter, once } from "node:events";
 import fs from "node:fs";
 import http from "node:http";
 import path from "node:path";
@@ -11,7 +11,7 @@ import { stampResponse } from "./clock.js";
 
 const retryIntervalMs = 200;
 const pollIntervalMs = 50;
-// A request for a missing file is answered when the file appears, or after this time.
+// A request for a missing file is answered when the file is uploaded, or after this time.
 const maxRequestWaitMs = 20_000;
 
 // Returns whether `file` exists within timeoutMs.
@@ -44,6 +44,14 @@ async function saveStream(stream, file) {
 // Serves GET, HEAD and PUT of the files in `directory` to clients that have `secret`.
 export async function serveFiles({ host, port, secret }, directory) {
   fs.mkdirSync(directory, { recursive: true });
+  // Hundreds of requests wait during the load, so they must not poll.
+  const uploads = new EventEmitter().setMaxListeners(0);
+  async function waitForUpload(file) {
+    if (!fs.existsSync(file)) {
+      await once(uploads, file, { signal: AbortSignal.timeout(maxRequestWaitMs) }).catch(() => {});
+    }
+    return fs.existsSync(file);
+  }
   async function handleRequest(request, response) {
     stampResponse(response);
     const file = path.join(directory, request.url);
@@ -53,8 +61,9 @@ export async function serveFiles({ host, port, secret }, directory) {
       response.writeHead(400).end();
     } else if (request.method === "PUT") {
       await saveStream(request, file);
+      uploads.emit(file);
       response.end();
-    } else if (await waitForLocalFile(file, maxRequestWaitMs)) {
+    } else if (await waitForUpload(file)) {
       await pipeline(request.method === "GET" ? fs.createReadStream(file) : [], response);
     } else {
       response.writeHead(404).end();

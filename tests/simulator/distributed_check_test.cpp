@@ -37,6 +37,7 @@ RunEvidence record_run(std::uint64_t seed) {
       harness.load_start_time = harness.load_end_time - 10s;
     };
   });
+  if (evidence.logs.empty()) throw std::runtime_error("the run's log observers found a violation");
   HarnessRecord& harness = evidence.history.harness;
   // Such a run has no common clock, like a rehearsal.
   harness.leader_samples.resize(1);

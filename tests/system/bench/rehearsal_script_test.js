@@ -30,7 +30,7 @@ pass = { promises = "all" }
 const subnet = `127.${randomInt(1, 255)}.${randomInt(255)}`;
 const [first, second, third] = [1, 2, 3].map((number) => `${subnet}.${number}`);
 
-async function runMachine(host, secret = "secret") {
+async function runMachine(host, secret = "secret", ...extraArguments) {
   const child = spawn(
     script,
     [
@@ -46,6 +46,7 @@ async function runMachine(host, secret = "secret") {
       `--operations=${third}`,
       `--executable=${process.argv[2]}`,
       "--timeout-s=120",
+      ...extraArguments,
     ],
     { stdio: "inherit", env: { ...process.env, NIMBARA_REHEARSAL_SECRET: secret } },
   );
@@ -83,3 +84,13 @@ assert.deepEqual(Object.keys(report.metrics), Object.keys(expectedReport.metrics
 for (const [name, expected] of Object.entries(expectedReport.metrics)) {
   assert.ok(Math.abs(report.metrics[name] - expected) <= 1e-9 * Math.abs(expected), name);
 }
+
+// A machine that fails ends the others' runs, and they name it.
+const failedCodes = await Promise.all([
+  runMachine(first, "failing"),
+  runMachine(second, "failing"),
+  runMachine(third, "failing", "--executable=/bin/false"),
+]);
+assert.deepEqual(failedCodes, [2, 2, 2]);
+const failure = fs.readFileSync(path.join(directory, `${second}-failing/failure`), "utf8");
+assert.match(failure, new RegExp(`^${third} failed: /bin/false rehearse format`));
