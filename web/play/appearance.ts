@@ -2,6 +2,7 @@
 import type { ActionResult, Details, Fields, Integer, ObjectId, Value, World } from "@nimbara/client";
 
 export const OWN_COLOR = "#ffd166";
+const CASH_FORMAT = new Intl.NumberFormat("en-US");
 
 /** Returns a number in [0, 1) that depends only on the arguments. */
 export function hashNumbers(first: number, second = 0, third = 0): number {
@@ -36,7 +37,7 @@ export function getName(object: Details & { id: ObjectId }): string {
 }
 
 export function formatCash(amount: Integer | bigint): string {
-  return `$${amount.toLocaleString("en-US")}`;
+  return `$${CASH_FORMAT.format(amount.valueOf())}`;
 }
 
 function isTable(value: Value): value is Value[] | Fields {

@@ -44,9 +44,10 @@ export class Sounds {
 
   /** Starts, moves and stops the "loop" and "move" sounds, of which the nearest play. */
   updateLoops(): void {
-    const { objects, location } = this.#client;
+    const { objects, location, world } = this.#client;
     const sources: { object: WorldObject; path: string; distance: number }[] = [];
     for (const object of objects.values()) {
+      if (!world.types.get(object.typeName)?.appearance.sounds.size) continue;
       const isMoving = Math.hypot(object.velocity.x, object.velocity.y) > MIN_MOVING_SPEED && !object.parent;
       const path = (isMoving && this.#findPath(object, "move")) || this.#findPath(object, "loop");
       const distance = path ? getDistance(object, location) : Infinity;

@@ -140,6 +140,12 @@ await test("a player dresses an animated model in the world's own panel, and con
     await player.waitForText("#toasts", "Ring: Unknown action");
     await player.holdKeyUntil("s", (_, y) => y < 48);
     assert.equal(navigationCount, 0);
+
+    // Only at this quality do models cast shadows, which takes another shader.
+    await page.setViewportSize({ width: 600, height: 400 });
+    await page.goto(`${city.url}?quality=high#token=${cluster.makeToken("discord:1")}`);
+    await player.waitForPixels("the jacket at high quality", isCyan);
+    await player.saveScreenshot("high-quality");
     assert.deepEqual(player.errors, []);
   }));
 

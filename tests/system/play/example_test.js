@@ -125,6 +125,13 @@ await runInCity(options, async (city, browser) => {
     await bob.waitForText("#garage", "In the garage");
   });
 
+  await test("up applies a saved client script, which a page runs without a reload", async () => {
+    fs.writeFileSync(`${city.directory}/client/sign.js`, 'export default (game) => game.addPanel({ id: "sign", area: "left", render: () => "Open" });');
+    await ada.waitForText("#sign", "Open");
+    fs.rmSync(`${city.directory}/client/sign.js`);
+    await ada.page.locator("#sign").waitFor({ state: "detached" });
+  });
+
   await test("a user returns to the chooser, and deletes a character", async () => {
     await clickButton(ada, "Switch");
     await createCharacter(ada, "Kim");

@@ -49,7 +49,7 @@ export class PlayerPage {
     this.page.setDefaultTimeout(TIMEOUT_MS);
     this.page.on("pageerror", (error) => this.errors.push(error.message));
     this.page.on("console", (message) => {
-      if (message.text().includes("Content Security Policy")) this.errors.push(message.text());
+      if (/Content Security Policy|Shader Error/.test(message.text())) this.errors.push(message.text());
     });
     await this.page.goto(url);
     return this;

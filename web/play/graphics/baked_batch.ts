@@ -35,7 +35,7 @@ export class BakedBatch {
     if (this.#count === this.#instances.count) this.#growBuffer();
     const { array } = this.#instances;
     const offset = INSTANCE_SIZE * this.#count++;
-    array.set(transform.elements, offset);
+    transform.toArray(array, offset);
     array[offset + 16] = player.row;
     array[offset + 17] = player.formerRow;
     array[offset + 18] = player.formerWeight;

@@ -10,6 +10,7 @@ import type { Figure } from "./figures.js";
 
 const MAX_LABEL_LENGTH = 44;
 const NAME_TAG_RADIUS_M = 18;
+const MAX_NAME_TAG_COUNT = 32; // The nearest ones. In a crowd, nearly all others would be covered.
 const BUBBLE_DURATION_MS = 5000;
 
 function shortenText(text: string): string {
@@ -47,21 +48,26 @@ export class Labels {
     for (const [speaker, { expiryTime }] of this.#bubbles) {
       if (expiryTime < performance.now()) this.#bubbles.delete(speaker);
     }
-    const getOpacity = ({ object, pose }: Figure) => (hasNameTag(object) ? (NAME_TAG_RADIUS_M - getDistance(pose, own.pose)) / 2 : 0);
-    const labels = figures
-      .filter((figure) => getOpacity(figure) > 0 || this.#bubbles.has(figure.object.id))
-      .sort((first, second) => Number(second === own) - Number(first === own) || getOpacity(second) - getOpacity(first))
-      .map((figure) => ({ figure, anchor: findAnchor(figure, camera, solids) }));
-    for (const { figure, anchor } of labels) {
-      if (!anchor || getOpacity(figure) <= 0) continue;
-      context.globalAlpha = Math.min(1, getOpacity(figure));
+    const candidates = [];
+    for (const figure of figures) {
+      const opacity = hasNameTag(figure.object) ? (NAME_TAG_RADIUS_M - getDistance(figure.pose, own.pose)) / 2 : 0;
+      if (opacity > 0 || this.#bubbles.has(figure.object.id)) candidates.push({ figure, opacity: figure === own ? Infinity : opacity });
+    }
+    const labels = [];
+    for (const { figure, opacity } of candidates.sort((first, second) => second.opacity - first.opacity)) {
+      const hasTag: boolean = opacity > 0 && labels.length < MAX_NAME_TAG_COUNT;
+      const anchor = hasTag || this.#bubbles.has(figure.object.id) ? findAnchor(figure, camera, solids) : undefined;
+      if (!anchor) continue;
+      labels.push({ figure, anchor });
+      if (!hasTag) continue;
+      context.globalAlpha = Math.min(1, opacity);
       const color = figure === own ? OWN_COLOR : figure.object.kind === "player_character" ? "#fff" : "#9fe8c0";
       this.#drawPill({ x: anchor.x, y: anchor.y - 11 }, figure === own ? "You" : getName(figure.object), 11, color, "#111725c0");
     }
     context.globalAlpha = 1;
     for (const { figure, anchor } of labels.reverse()) {
       const bubble = this.#bubbles.get(figure.object.id);
-      if (!anchor || !bubble) continue;
+      if (!bubble) continue;
       const { x, y } = anchor;
       this.#coveredAreas = []; // A bubble may cover anything.
       fillPolygon(context, "#fff", [{ x: x - 6, y: y - 30 }, { x: x + 6, y: y - 30 }, { x, y: y - 22 }]);
