@@ -126,6 +126,7 @@ The [manual](../docs) describes the present.
 - [The C interface and the installed SDK](c-interface.md)
 - [The play page](play-page.md)
 - [The play page in 3D](play-page-3d.md)
+- [The game page in a deployed city](client-files.md)
 - [Extrapolation and corrections](extrapolation.md)
 
 ## Game rules, worlds and scripts

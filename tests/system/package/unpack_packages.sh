@@ -83,6 +83,8 @@ check_manual() {
   done < <(sed -n 's|^Documentation=file:///usr/||p' "$1"/lib/systemd/system/*.service)
   diff -r "$repository_root/examples/city/import" "$1/share/nimbara/examples/city/import" ||
     fail "$1 lacks the files that the example's README imports"
+  diff -r "$repository_root/examples/city/client" "$1/share/nimbara/examples/city/client" ||
+    fail "$1 lacks the example's client files"
   protoc --proto_path="$1/share/nimbara" --descriptor_set_out=/dev/null protocol/game.proto
 }
 
