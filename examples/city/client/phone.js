@@ -17,6 +17,7 @@ export default function addPhone(game) {
   /** @type {{number: number, texts: Text[], next?: string} | undefined} Its texts are newest first. */
   let conversation;
   let hasNewTexts = false;
+  let isReadingInbox = false;
 
   /** @param {number} number */
   function addContact(number) {
@@ -26,8 +27,9 @@ export default function addPhone(game) {
 
   // Reading empties the inbox. An empty Lua table is no list.
   async function readInbox() {
-    hasNewTexts = false;
-    for (const entry of Object.values(/** @type {Text[]} */ (await game.callAction("inbox")))) {
+    [hasNewTexts, isReadingInbox] = [false, true];
+    const entries = /** @type {Text[]} */ (await game.callAction("inbox").finally(() => (isReadingInbox = false)));
+    for (const entry of Object.values(entries)) {
       addContact(entry.from);
       if (entry.from === conversation?.number) conversation.texts.unshift(entry);
       else unreadTexts.set(entry.from, entry.text);
@@ -78,10 +80,7 @@ export default function addPhone(game) {
       h("button", { class: "primary" }, "Send")),
   ];
 
-  game.onEvent("notice", (/** @type {{text: string}} */ { text }) => {
-    hasNewTexts ||= /^Texts? (from|in) /.test(text);
-    return hasNewTexts && document.querySelector("#phone:not([hidden])") && readInbox();
-  });
+  game.onEvent("notice", (/** @type {{text: string}} */ { text }) => (hasNewTexts ||= /^Texts? (from|in) /.test(text)));
   game.addInteraction({
     id: "phone",
     key: "P",
@@ -91,7 +90,10 @@ export default function addPhone(game) {
   game.addPanel({
     id: "phone",
     title: () => `Phone ${Number(game.fields.phone_number) || ""}`,
-    onOpen: readInbox,
-    render: () => (conversation ? renderConversation(conversation) : renderContacts()),
+    onOpen: () => (hasNewTexts = true),
+    render() {
+      if (hasNewTexts && !isReadingInbox) void readInbox();
+      return conversation ? renderConversation(conversation) : renderContacts();
+    },
   });
 }

@@ -106,10 +106,11 @@ await test("a player dresses an animated model in the world's own panel, and con
     await player.runCommand("/ping", "/ping: done");
     assert.equal(await page.textContent("#balance"), "$420", "a digit buys only from the stock list");
 
-    const findTopRow = async (isMatch) => (await player.readPixelColumn()).findIndex(isMatch);
-    const standingRow = await findTopRow(isCyan);
+    // As a fraction of the height, because the page adapts its resolution.
+    const findJacketTop = () => player.readPixelColumn().then((pixels) => pixels.findIndex(isCyan) / pixels.length);
+    const standingTop = await findJacketTop();
     await player.pressKey("x");
-    await waitUntil("the clip of a crouch bends the jacket", async () => (await findTopRow(isCyan)) > standingRow + 5, TIMEOUT_MS);
+    await waitUntil("the clip of a crouch bends the jacket", async () => (await findJacketTop()) > standingTop + 0.02, TIMEOUT_MS);
     for (let count = 0; count < 2; ++count) await player.pressKey("x");
 
     await page.evaluate(() => {
@@ -135,15 +136,16 @@ await test("a player dresses an animated model in the world's own panel, and con
     await player.waitForPixels("the edited hat", isRed);
     await player.waitForText("#contents", "Buy $30");
     await player.waitForText("#hints", "BRing");
-    await page.locator("#notice").waitFor({ state: "hidden" });
-    await player.pressKey("b");
-    await player.waitForText("#toasts", "Ring: Unknown action");
+    await waitUntil("the page sends actions again", async () => {
+      await player.pressKey("b");
+      return (await page.textContent("#toasts")).includes("Ring: Unknown action");
+    }, TIMEOUT_MS);
     await player.holdKeyUntil("s", (_, y) => y < 48);
     assert.equal(navigationCount, 0);
 
     // Only at this quality do models cast shadows, which takes another shader.
     await page.setViewportSize({ width: 600, height: 400 });
-    await page.goto(`${city.url}?quality=high#token=${cluster.makeToken("discord:1")}`);
+    await page.goto(`${city.url.replace(city.ports[0], city.ports[1])}?quality=high#token=${cluster.makeToken("discord:1")}`);
     await player.waitForPixels("the jacket at high quality", isCyan);
     await player.saveScreenshot("high-quality");
     assert.deepEqual(player.errors, []);
@@ -168,6 +170,7 @@ await test("a broken script or model is named, and leaves the game playable", ()
     player.page.on("console", (message) => messages.push(message.text()));
     await player.waitForText("#hints", "Walk");
     await player.waitForText("#prompts", "Error in client/");
+    await player.waitForText("#rack", "Jacket"); // The last script has started.
     await player.pressKey("b");
     for (const text of ["client/lib/syntax.js:3: ", "client/b.js:3: game.noSuchFunction", "client/c.js:1: ", "client/d.js:2: <b>key</b>",
       "client/e.js: expected `export default", "client/models/person.glb: "]) {
@@ -177,7 +180,6 @@ await test("a broken script or model is named, and leaves the game playable", ()
     await player.waitForOwnFigure();
     await player.waitForText("#balance", "$500");
     await player.runCommand("/ping", "/ping: done");
-    await player.waitForText("#rack", "Jacket");
 
     city.cluster.writeFiles({ "client/models/person.glb": person.encodeGlb().subarray(0, 500) });
     const { exitCode, stderr } = await runCommand("apply", city.cluster.directory);
