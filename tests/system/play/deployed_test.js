@@ -204,6 +204,9 @@ await test("a phone walks, turns, jumps and buys by touch", () =>
     await page.getByRole("button", { name: "Inventory" }).tap();
     await player.waitForText("#items", "Top hat");
     await player.saveScreenshot("phone-shop");
+    for (const id of ["inventory", "holder"]) {
+      assert.equal(await page.locator(`#${id}`).evaluate((card) => card.scrollHeight - card.clientHeight), 0, `#${id} shows every row`);
+    }
     await page.getByRole("button", { name: "Inventory" }).tap();
 
     const session = await page.context().newCDPSession(page);
@@ -213,8 +216,8 @@ await test("a phone walks, turns, jumps and buys by touch", () =>
     await sendTouch("touchStart", thumb);
     await waitUntil("the stick walks north", async () => (await player.readPose()).y > 58, TIMEOUT_MS);
     // A second finger turns the camera to the east meanwhile.
-    await sendTouch("touchStart", thumb, { id: 1, x: 20, y: 300 });
-    await sendTouch("touchMove", thumb, { id: 1, x: 20 + Math.PI / 2 / 0.005, y: 300 });
+    await sendTouch("touchStart", thumb, { id: 1, x: 20, y: 500 });
+    await sendTouch("touchMove", thumb, { id: 1, x: 20 + Math.PI / 2 / 0.005, y: 500 });
     await waitUntil("the stick walks east", async () => (await player.readPose()).x > 54, TIMEOUT_MS);
     await sendTouch("touchEnd");
     await player.waitForFrames(5);

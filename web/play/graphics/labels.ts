@@ -53,9 +53,9 @@ export class Labels {
       const opacity = hasNameTag(figure.object) ? (NAME_TAG_RADIUS_M - getDistance(figure.pose, own.pose)) / 2 : 0;
       if (opacity > 0 || this.#bubbles.has(figure.object.id)) candidates.push({ figure, opacity: figure === own ? Infinity : opacity });
     }
-    const labels = [];
+    const labels: { figure: Figure; anchor: Point }[] = [];
     for (const { figure, opacity } of candidates.sort((first, second) => second.opacity - first.opacity)) {
-      const hasTag: boolean = opacity > 0 && labels.length < MAX_NAME_TAG_COUNT;
+      const hasTag = opacity > 0 && labels.length < MAX_NAME_TAG_COUNT;
       const anchor = hasTag || this.#bubbles.has(figure.object.id) ? findAnchor(figure, camera, solids) : undefined;
       if (!anchor) continue;
       labels.push({ figure, anchor });

@@ -30,8 +30,11 @@ export function renderItemList(game: Game, listId: string, slots: readonly Slot<
   const rows = slots.slice(0, MAX_ROW_COUNT).map(({ value: item, reuseTime }, index) =>
     h("li", { class: reuseTime === undefined ? "" : "muted" },
       game.createIcon(item),
-      h("span", { class: "name" }, game.getName(item), h("small", { class: "muted" }, formatFields(game, item))),
-      reuseTime === undefined ? [item.quantity > 1 && h("span", { class: "muted" }, ` ×${item.quantity}`), renderControls(item, index)] : "Gone"));
+      h("span", { class: "name" },
+        game.getName(item),
+        reuseTime === undefined && item.quantity > 1 && h("span", { class: "muted" }, ` ×${item.quantity}`),
+        h("small", { class: "muted" }, formatFields(game, item))),
+      reuseTime === undefined ? renderControls(item, index) : "Gone"));
   const note = slots.length === 0 ? "Empty" : slots.length > rows.length && `and ${slots.length - rows.length} more`;
   return h("ul", { id: listId, class: "items" }, rows, note && h("li", { class: "muted" }, note));
 }
