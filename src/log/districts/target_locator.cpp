@@ -25,6 +25,7 @@ std::optional<ShardId> find_lender_shard(const ObjectStore& store, ObjectId targ
 
 void TargetLocator::start_lookup(ObjectId target) {
   ObjectLocation location = find_next_location(target);
+  if (location.shard) location = locations_.locate_object(target);
   const std::optional<ShardId> lender_shard = find_lender_shard(authority_.get_store(), target);
   if (location.shard && lender_shard && lender_shard != own_shard_) location.shard = lender_shard;
   const Instant now = environment_.get_time();
@@ -66,6 +67,7 @@ void TargetLocator::handle_answer(ShardId source, const proto::LocationAnswer& a
     if (lookup == lookups_.end()) continue;
     const ShardId shard{reply.shard()};
     if (!reply.has_shard() || shard == source) {
+      if (reply.has_shard()) locations_.record_location(target, source, Epoch{reply.epoch()});
       routes_[target] = source;
       erase_lookup(target);
     } else if (Epoch{reply.epoch()} > lookup->second.latest.epoch &&

@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "log/peers/shard_links.h"
+#include "log/districts/location_cache.h"
 
 namespace nimbara::shard {
 
@@ -15,8 +15,9 @@ class TargetLocator {
  public:
   using Routes = std::map<ObjectId, ShardId>;
 
-  TargetLocator(Environment& environment, const Authority& authority, ShardLinks& links)
-      : environment_(environment), authority_(authority), links_(links) {}
+  TargetLocator(Environment& environment, const Authority& authority, ShardLinks& links,
+                LocationCache& locations)
+      : environment_(environment), authority_(authority), links_(links), locations_(locations) {}
 
   // get_routes later has `target`, unless its last pending message leaves this shard first.
   void start_lookup(ObjectId target);
@@ -48,6 +49,7 @@ class TargetLocator {
   Environment& environment_;
   const Authority& authority_;
   ShardLinks& links_;
+  LocationCache& locations_;
   ShardId own_shard_{authority_.get_metadata().definition->shard()};
   HashMap<ObjectId, Lookup> lookups_;
   std::set<std::pair<Instant, ObjectId>> query_times_;

@@ -113,21 +113,6 @@ bool can_answer_from_directory(const KeyIndex& keys, const proto::TargetQuery& q
          keys.has_key(target) && keys.get_key(target).starts_with(account_key_prefix);
 }
 
-proto::TargetResolution make_reply(const proto::TargetQuery& query,
-                                   proto::TargetReply::Status status) {
-  proto::TargetResolution resolution;
-  resolution.set_shard(query.actor().shard());
-  resolution.set_session(query.actor().session());
-  proto::TargetReply& reply = *resolution.mutable_message()->mutable_target_reply();
-  // The waiting root is `borrower`. The request's `actor` may be another party of the action.
-  const proto::TargetRequest& request = query.request();
-  reply.set_actor(request.borrower() != 0 ? request.borrower() : request.actor());
-  reply.set_request_number(request.request_number());
-  reply.set_attempt(request.attempt());
-  reply.set_status(status);
-  return resolution;
-}
-
 }  // namespace
 
 void TargetResolver::handle_request(SessionId requester, const proto::TargetRequest& request) {
@@ -142,17 +127,19 @@ void TargetResolver::handle_request(SessionId requester, const proto::TargetRequ
   }
   *query.mutable_actor() = describe_party(*actor);
 
-  const std::optional<ShardId> next_shard =
-      authority_.locate_object(ObjectId{request.target()}).shard;
-  if (next_shard && next_shard != get_own_shard()) {
-    std::vector<ShardId> shards =
-        request.probes_city()
-            ? find_nearby_districts(*authority_.get_metadata().definition, whole_area, 0)
-            : find_neighbours(*actor);
-    std::erase(shards, *next_shard);
-    send_probes(query, shards);
-  }
-  handle_query(std::move(query));
+  const ObjectId target{request.target()};
+  const ObjectLocation location = locations_.locate_object(target);
+  if (!location.shard || location.shard == get_own_shard()) return handle_query(std::move(query));
+  std::vector<ShardId> shards =
+      request.probes_city()
+          ? find_nearby_districts(*authority_.get_metadata().definition, whole_area, 0)
+          : find_neighbours(*actor);
+  std::erase(shards, *location.shard);
+  send_probes(query, shards);
+  const bool is_cached = location.shard != authority_.locate_object(target).shard;
+  is_cached && !can_answer_from_directory(authority_.get_state().keys, query)
+      ? send_query(*location.shard, query)
+      : handle_query(std::move(query));
 }
 
 // A node sends the batch that creates and seals an object before its request for that object.
@@ -317,6 +304,12 @@ void TargetResolver::report_stopped_shard(const proto::TargetQuery& query, Shard
   deliver_resolution(resolution);
 }
 
+void TargetResolver::handle_resolution(ShardId source, const proto::TargetResolution& resolution) {
+  if (const proto::Fence& target = resolution.found_target(); target.object() != 0)
+    locations_.record_location(ObjectId{target.object()}, source, Epoch{target.epoch()});
+  deliver_resolution(resolution);
+}
+
 void TargetResolver::deliver_resolution(const proto::TargetResolution& resolution) {
   const proto::WorldDefinition& definition = *authority_.get_metadata().definition;
   if (resolution.shard() == definition.shard()) {
@@ -432,6 +425,25 @@ void TargetResolver::order_return(const proto::TargetQuery& query, const Object&
   if (query.request().has_creation_wait()) order.mutable_creation_wait();
   sessions_.send(borrower.session, message);
   report_lack_of_nodes(query);
+}
+
+proto::TargetResolution TargetResolver::make_reply(const proto::TargetQuery& query,
+                                                   proto::TargetReply::Status status) const {
+  proto::TargetResolution resolution;
+  resolution.set_shard(query.actor().shard());
+  resolution.set_session(query.actor().session());
+  proto::TargetReply& reply = *resolution.mutable_message()->mutable_target_reply();
+  // The waiting root is `borrower`. The request's `actor` may be another party of the action.
+  const proto::TargetRequest& request = query.request();
+  reply.set_actor(request.borrower() != 0 ? request.borrower() : request.actor());
+  reply.set_request_number(request.request_number());
+  reply.set_attempt(request.attempt());
+  reply.set_status(status);
+  if (const Object* target = authority_.get_store().find(ObjectId{request.target()})) {
+    resolution.mutable_found_target()->set_object(request.target());
+    resolution.mutable_found_target()->set_epoch(to_number(target->epoch));
+  }
+  return resolution;
 }
 
 void TargetResolver::send_reply(const proto::TargetQuery& query, proto::TargetReply::Status status,

@@ -5,6 +5,7 @@
 
 #include "log/districts/dial_queue.h"
 #include "log/districts/held_query_table.h"
+#include "log/districts/location_cache.h"
 #include "log/pipeline/dormant_waker.h"
 #include "log/pipeline/input_router.h"
 #include "log/pipeline/session_table.h"
@@ -18,7 +19,7 @@ class TargetResolver {
  public:
   TargetResolver(Environment& environment, const Authority& authority, SessionTable& sessions,
                  DormantWaker& waker, const InputRouter& router, ShardLinks& links,
-                 DialQueue& dial_queue, RecordProposer& proposer)
+                 DialQueue& dial_queue, LocationCache& locations, RecordProposer& proposer)
       : environment_(environment),
         authority_(authority),
         sessions_(sessions),
@@ -26,6 +27,7 @@ class TargetResolver {
         router_(router),
         links_(links),
         dial_queue_(dial_queue),
+        locations_(locations),
         proposer_(proposer) {
     update_nodeless_start_time();
   }
@@ -39,8 +41,7 @@ class TargetResolver {
   // Another shard's new leader lacks the attempts that its predecessor held.
   void report_leader_change();
   [[nodiscard]] Instant poll(Instant now);
-  // Sends it to its node, or to the leader of that node's shard.
-  void deliver_resolution(const proto::TargetResolution& resolution);
+  void handle_resolution(ShardId source, const proto::TargetResolution& resolution);
 
  private:
   struct DeferredQuery {
@@ -56,6 +57,10 @@ class TargetResolver {
   [[nodiscard]] std::uint64_t get_proposed_record_count() const {
     return applied_record_count_ + proposer_.get_unapplied_record_count();
   }
+  // Sends it to its node, or to the leader of that node's shard.
+  void deliver_resolution(const proto::TargetResolution& resolution);
+  [[nodiscard]] proto::TargetResolution make_reply(const proto::TargetQuery& query,
+                                                   proto::TargetReply::Status status) const;
   void update_nodeless_start_time();
   // Proposes a read barrier if the oldest refusal has no record to wait for.
   void request_confirmation();
@@ -95,6 +100,7 @@ class TargetResolver {
   const InputRouter& router_;
   ShardLinks& links_;
   DialQueue& dial_queue_;
+  LocationCache& locations_;
   RecordProposer& proposer_;
   std::deque<DeferredQuery> deferred_queries_;
   // A deposed leader has an old state, and the node of another shard can't tell that it is deposed.

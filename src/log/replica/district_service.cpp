@@ -20,7 +20,8 @@ DistrictService::DistrictService(Environment& environment, const Authority& auth
       definitions_(authority, log, links_, proposer),
       outbox_(authority, links_, proposer, trails),
       searcher_(environment, authority, links_, proposer),
-      targets_(environment, authority, sessions, waker, router, links_, dial_queue_, proposer),
+      targets_(environment, authority, sessions, waker, router, links_, dial_queue_, locations_,
+               proposer),
       holder_searches_(authority, peers, links_, dial_queue_),
       keys_(authority, peers, links_, proposer),
       claims_(authority, searcher_, proposer),
@@ -202,7 +203,7 @@ void DistrictService::handle_shard_request(ConnectionId connection, proto::Shard
   } else if (request.has_target_query()) {
     targets_.handle_query(std::move(*request.mutable_target_query()));
   } else if (request.has_target_resolution()) {
-    targets_.deliver_resolution(request.target_resolution());
+    targets_.handle_resolution(source, request.target_resolution());
   } else if (request.has_key_request()) {
     keys_.handle_request({connection, source}, request.key_request());
   } else if (request.has_location_query()) {

@@ -75,7 +75,8 @@ class DistrictService {
   DialQueue dial_queue_{environment_, links_};
   DefinitionSync definitions_;
   OutboxSender outbox_;
-  TargetLocator locator_{environment_, authority_, links_};
+  LocationCache locations_{authority_, links_};
+  TargetLocator locator_{environment_, authority_, links_, locations_};
   ObjectSearcher searcher_;
   TargetResolver targets_;
   HolderSearchRelay holder_searches_;
