@@ -1,6 +1,4 @@
 // The work that reaches a leader rises neither when it is slow, nor with the rest of the city.
-#include <gtest/gtest-spi.h>
-
 #include "operations/launcher/world_division.h"
 #include "protocol/codec/conversions.h"
 #include "protocol/codec/districts.h"
@@ -197,10 +195,7 @@ TEST(LeaderWorkTest, WorkPerPlayerDoesNotRiseWithTheShards) {
   const LeaderWork many = measure_work({.shard_count = 8});
   EXPECT_LE(many.work_per_player, 1.2 * few.work_per_player);
   EXPECT_LE(many.fixed_work - few.fixed_work, 4 * max_work_per_shard);
-  // Expected to fail: a known issue of README.md.
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_LE(many.directory_work_per_player, 1.2 * few.directory_work_per_player),
-      "directory_work_per_player");
+  EXPECT_LE(many.directory_work_per_player, 1.2 * few.directory_work_per_player);
 }
 
 }  // namespace
