@@ -13,6 +13,7 @@ The long audit of seed 61 had four batches with `VERDICT_STALE_TICK` at 6e488811
 
 - A reading of the writer's ticks found no other way to two rows in one tick. At first the rise seemed impossible too, because the audit's city has no raised floor.
 - The same seed at 0.6.0 had no such verdict in about 110,000 records, but a checkpoint had a pedestrian at z = -7 quanta. The wanderers of the demo's level dip up to 23 mm
-  below the ground at the foot of a ramp, and then rise. A replay of the heights found 13 such rises in that run.
+  below the ground at the foot of a ramp, and then rise. A replay of the heights found 13 such rises of NPCs and vehicles in that run.
+- With only this fix reverted, the same seed had three such verdicts, for objects in the same range of ids, and with the object's tick equal to the batch's.
 
 The audit had only counted the verdict, and now fails on it.
