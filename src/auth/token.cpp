@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <jwt/jwt.hpp>
 
+#include "auth/base64url.h"
 #include "core/limits.h"
 #include "protocol/codec/accounts.h"
 
@@ -18,7 +19,6 @@ constexpr Duration max_issuer_clock_lead = 10s;
 constexpr double max_priority = 1e9;
 constexpr const char* token_audience = "nimbara";
 
-// The library's Base64 decoder reads outside its table for any other byte.
 bool is_ascii(char character) { return static_cast<unsigned char>(character) < 0x80; }
 
 // Compares in constant time, and before any part of the token is parsed.
@@ -27,15 +27,10 @@ bool has_valid_signature(std::string_view token, const std::string& secret) {
   const std::string_view signed_part = token.substr(0, separator);
   const auto [digest, error] = jwt::HMACSign<jwt::algo::HS256>::sign(
       secret, jwt::string_view(signed_part.data(), signed_part.size()));
-  std::string expected = jwt::base64_encode(digest.data(), digest.size());
-  expected.resize(jwt::base64_uri_encode(expected.data(), expected.size()));
+  const std::string expected = encode_base64url(digest);
   const std::string_view signature = token.substr(separator + 1);
   return !error && signature.size() == expected.size() &&
          CRYPTO_memcmp(signature.data(), expected.data(), expected.size()) == 0;
-}
-
-std::string decode_base64(std::string_view text) {
-  return jwt::base64_uri_decode(text.data(), text.size());
 }
 
 // RFC 7519, section 4.1.3: the claim is optional, and is one audience or an array of them.
@@ -93,7 +88,8 @@ TokenVerdict read_claims(std::string json, std::optional<WallTime> now) {
                      has_flag("privileged") || has_flag("service"),
                      has_flag("service"),
                      static_cast<std::int32_t>(std::clamp(number, -max_priority, max_priority)),
-                     std::move(json)};
+                     std::move(json),
+                     has_flag("reserved_slot")};
 }
 
 }  // namespace
@@ -108,12 +104,13 @@ std::string sign_token(const TokenClaims& claims, const std::string& secret) {
   if (claims.priority != 0) token.add_claim("priority", claims.priority);
   token.add_claim("sub", claims.account).add_claim("exp", claims.expiry_time);
   if (claims.is_privileged) token.add_claim("privileged", true);
+  if (claims.has_reserved_slot) token.add_claim("reserved_slot", true);
   if (claims.is_service) token.add_claim("service", true);
   return token.signature();
 }
 
 TokenVerdict verify_token(std::string_view token, const std::string& secret,
-                          std::optional<WallTime> now) {
+                          std::optional<WallTime> now, const PublicKeys& keys) {
   if (token.size() > max_token_byte_count) {
     return TokenError{
         fmt::format("the token has {} bytes; the limit is {}", token.size(), max_token_byte_count)};
@@ -121,20 +118,34 @@ TokenVerdict verify_token(std::string_view token, const std::string& secret,
   if (std::ranges::count(token, '.') != 2 || !std::ranges::all_of(token, is_ascii)) {
     return TokenError{"the token is not a JSON Web Token"};
   }
+  std::string_view algorithm = "HS256";
   if (secret.empty() || !has_valid_signature(token, secret)) {
-    return TokenError{"the token has no valid HS256 signature", /*is_signature_mismatch=*/true};
+    const auto key =
+        std::ranges::find_if(keys, [&](const PublicKey& other) { return other.has_signed(token); });
+    if (key == keys.end()) {
+      return TokenError{"the token has no valid HS256 signature, and no token key has signed it",
+                        /*is_signature_mismatch=*/true};
+    }
+    algorithm = key->get_algorithm();
   }
   try {
     // jwt::decode would refuse any `typ` but "JWT", such as the "at+jwt" of RFC 9068.
     const std::size_t header_size = token.find('.');
-    const auto header = nlohmann::json::parse(decode_base64(token.substr(0, header_size)));
-    if (header.at("alg") != "HS256") return TokenError{"the token's algorithm is not HS256"};
+    const auto header = nlohmann::json::parse(decode_base64url(token.substr(0, header_size)));
+    if (header.at("alg") != algorithm)
+      return TokenError{fmt::format("the token's algorithm is not {}", algorithm)};
     // RFC 7515, section 4.1.11: a recipient must implement each extension that `crit` lists.
     if (header.contains("crit")) {
       return TokenError{"the token's header has 'crit', but no extension is supported"};
     }
-    return read_claims(decode_base64(token.substr(0, token.rfind('.')).substr(header_size + 1)),
-                       now);
+    TokenVerdict verdict = read_claims(
+        decode_base64url(token.substr(0, token.rfind('.')).substr(header_size + 1)), now);
+    auto* claims = std::get_if<TokenClaims>(&verdict);
+    if (claims == nullptr || algorithm == "HS256") return verdict;
+    if (claims->is_privileged)
+      return TokenError{"only the token secret can sign the claims 'privileged' and 'service'"};
+    claims->is_signed_by_key = true;
+    return verdict;
   } catch (const std::exception& error) {
     return TokenError{fmt::format("the token is malformed: {}", error.what())};
   }

@@ -85,6 +85,7 @@ struct GatewayArguments {
   std::string advertised_address;
   net::ServerCertificate certificate;  // Empty: in the credentials directory.
   bool allows_plaintext = false;
+  std::filesystem::path token_key_file;  // Empty: in the credentials directory.
   GatewayLimits limits;
   net::DownloadLimits download_limits;
   std::vector<std::string> page_gateway_addresses;

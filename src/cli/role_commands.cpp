@@ -6,6 +6,7 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "auth/token_key_watcher.h"
 #include "cli/archive_check.h"
 #include "cli/commands.h"
 #include "monitoring/metrics_server.h"
@@ -114,6 +115,13 @@ net::ServerCertificate get_server_certificate(const GatewayArguments& arguments)
   return net::get_default_certificate(arguments.access.credentials_directory);
 }
 
+std::function<PublicKeys()> watch_token_keys(const GatewayArguments& arguments) {
+  std::filesystem::path file = arguments.token_key_file;
+  if (file.empty() && !arguments.access.join_token.empty()) return {};
+  if (file.empty()) file = arguments.access.credentials_directory / token_key_file_name;
+  return std::bind_front(&TokenKeyWatcher::get_keys, std::make_shared<TokenKeyWatcher>(file));
+}
+
 std::string make_process_name() {
   std::array<char, 256> host_name{};
   ::gethostname(host_name.data(), host_name.size() - 1);
@@ -211,7 +219,8 @@ void run_gateway(const GatewayArguments& arguments) {
           .min_worker_connection_count =
               has_thread_count ? 1 : GatewayOptions{}.min_worker_connection_count,
           .other_shards = other_shards,
-          .get_token_secret = get_token_secret});
+          .get_token_secret = get_token_secret,
+          .get_token_keys = watch_token_keys(arguments)});
 }
 
 }  // namespace nimbara::cli

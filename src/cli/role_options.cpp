@@ -98,6 +98,10 @@ void add_gateway_command(CLI::App& app) {
       ->type_name("https://HOST[/PATH]");
   add_tls_options(parser, arguments.certificate, arguments.allows_plaintext);
   add_access_options(parser, arguments.access);
+  parser
+      .add_option("--token-keys", arguments.token_key_file,
+                  "The login service's public keys. Default: CREDENTIALS/token_keys.pem")
+      ->check(CLI::ExistingFile);
   add_number_option(parser, "--threads", arguments.thread_count, 0, max_gateway_worker_count,
                     "The threads that share the clients; 0 is one per CPU, up to 16");
   add_number_option(parser, "--max-connections", limits.max_connection_count, 1, 1'000'000,

@@ -28,6 +28,11 @@ constexpr std::size_t max_level_path_byte_count = 1'024;
 
 void read_player_limits(Section& section, proto::PlayerLimits& limits) {
   limits.set_max_player_count(section.read_integer("max_player_count", {1, 1'000'000}).value_or(0));
+  const std::uint32_t reserved_count =
+      section.read_integer("reserved_slot_count", {0, 1'000'000}).value_or(0);
+  if (reserved_count != 0 && reserved_count >= limits.max_player_count())
+    section.report("reserved_slot_count", "needs a higher max_player_count, which includes it");
+  limits.set_reserved_slot_count(reserved_count);
   limits.set_max_character_count(
       section.read_integer("max_character_count", {1, max_user_character_count}).value_or(1));
   limits.set_max_online_character_count(

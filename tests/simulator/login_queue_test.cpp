@@ -96,6 +96,36 @@ TEST(LoginQueueTest, SlotOfAClientThatHasLeftGoesToTheNextLogin) {
   EXPECT_THAT(city.drain_and_check(), IsEmpty());
 }
 
+TEST(LoginQueueTest, ReservedSlotsAdmitOnlyTheirHoldersWithinTheCap) {
+  UserCity city(1, {.limits = "max_player_count: 3 reserved_slot_count: 2", .shard_count = 4});
+  UserClient& player = city.log_in({"ada"});
+  const UserClient& waiting = city.log_in({.account = "bob", .priority = 5});
+  UserClient& first = city.start_login({.account = "first", .has_reserved_slot = true});
+  UserClient& second = city.start_login({.account = "second", .is_privileged = true});
+  city.wait_until("both staff logins", [&] { return first.is_online() && second.is_online(); });
+  const UserClient& third = city.log_in({.account = "third", .has_reserved_slot = true});
+  EXPECT_THAT(third.positions, ElementsAre(1));
+
+  city.find_leader()->host->kill();
+  city.log_out(first);
+  city.wait_until("the third staff login", [&] { return third.is_online(); });
+  city.log_out(second);
+  city.log_out(player);
+  city.cluster.run_for(10s);
+  EXPECT_FALSE(waiting.is_online());
+  third.host->request_shutdown();
+  city.wait_until("the player's login", [&] { return waiting.is_online(); });
+  EXPECT_EQ(city.measure_online_peaks().player_count, 3U);
+}
+
+TEST(LoginQueueTest, WithoutReservedSlotsTheirClaimChangesNoOrder) {
+  UserCity city(1, {.limits = "max_player_count: 1"});
+  city.log_in({"ada"});
+  city.log_in({"bob"});
+  EXPECT_THAT(city.log_in({.account = "staff", .has_reserved_slot = true}).positions,
+              ElementsAre(2));
+}
+
 TEST(LoginQueueTest, OnlineUserKeepsItsSlotForANewLoginOrAnotherCharacter) {
   UserCity city(1, {.limits = "max_player_count: 1 max_character_count: 2", .shard_count = 4});
   city.log_in({"ada"});

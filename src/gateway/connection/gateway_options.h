@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "auth/signature_keys.h"
 #include "core/download_catalog.h"
 #include "core/limits.h"
 #include "core/time.h"
@@ -50,6 +51,8 @@ struct GatewayOptions {
   // If present, returns the secret that replaces token_secret. Any thread calls it, and must not
   // block.
   std::function<std::string()> get_token_secret;
+  // If present, returns the keys that may sign tokens without privileges. It is called likewise.
+  std::function<PublicKeys()> get_token_keys;
 };
 
 }  // namespace nimbara

@@ -70,7 +70,10 @@ class LoginAdmission {
   State state_ = State::lookup;
   std::string account_;
   std::int32_t priority_ = 0;
+  // After it, a login that leaves the queue needs another token, whose claims are current.
+  Instant token_deadline_ = Instant::max();
   bool is_privileged_ = false;
+  bool may_use_reserved_slot_ = false;
   bool is_resumption_ = false;
   std::uint64_t known_index_ = 0;
   ObjectId requested_character_{};    // By the client.

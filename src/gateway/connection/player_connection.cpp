@@ -258,9 +258,11 @@ void PlayerConnection::handle_hello(const proto::ToGateway::Hello& hello, Instan
 std::optional<TokenClaims> PlayerConnection::authenticate_hello(
     const proto::ToGateway::Hello& hello) {
   const std::string& secret = context_.options.token_secret;
+  const PublicKeys keys =
+      context_.options.get_token_keys ? context_.options.get_token_keys() : PublicKeys();
   if (hello.has_session()) {
     // A session outlives its token, which then only names the account.
-    const TokenVerdict identity = verify_token(hello.token(), secret, std::nullopt);
+    const TokenVerdict identity = verify_token(hello.token(), secret, std::nullopt, keys);
     const auto* token = std::get_if<TokenClaims>(&identity);
     auto claims = token ? verify_session_proof(hello.session(), *token, secret) : std::nullopt;
     client_.is_proof_unsigned = !claims;
@@ -270,7 +272,7 @@ std::optional<TokenClaims> PlayerConnection::authenticate_hello(
   // A proof that `secret` has not signed needs a token that could log in, so it gains nothing. The
   // activation compares it with the saved login.
   const TokenVerdict verdict =
-      verify_token(hello.token(), secret, context_.environment.get_wall_time());
+      verify_token(hello.token(), secret, context_.environment.get_wall_time(), keys);
   if (const auto* claims = std::get_if<TokenClaims>(&verdict)) return *claims;
   const auto& error = std::get<TokenError>(verdict);
   // Only the log tells a gateway that it is revoked, after which `secret` may have been rotated.

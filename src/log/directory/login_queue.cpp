@@ -19,7 +19,8 @@ constexpr int expiry_index = 2;
 
 struct LoginOrder {
   bool operator()(const WaitingLogin& first, const WaitingLogin& second) const {
-    return std::pair(second.priority, first.arrival) < std::pair(first.priority, second.arrival);
+    return std::tie(second.may_use_reserved_slot, second.priority, first.arrival) <
+           std::tie(first.may_use_reserved_slot, first.priority, second.arrival);
   }
 };
 
@@ -48,6 +49,8 @@ void LoginQueue::erase_expired_logins(Instant now) {
   auto& index = entries_->get<expiry_index>();
   index.erase(index.begin(), index.upper_bound(now));
 }
+
+const WaitingLogin& LoginQueue::get_first_login() const { return *entries_->begin(); }
 
 WaitingLogin LoginQueue::take_first_login() {
   NIMBARA_CHECK(!entries_->empty(), "the login queue is empty");

@@ -21,13 +21,15 @@ struct WaitingLogin {
   ObjectId character{};
   std::string account;
   AccountRequester requester;
+  bool may_use_reserved_slot = false;
   std::int32_t priority = 0;
   std::uint64_t arrival = 0;
   std::uint64_t spent_ticket = 0;
   Instant expiry_time;
 };
 
-// Ordered by descending priority, and then by ascending arrival.
+// The logins that may use a reserved slot come first. The further order is by descending priority,
+// and then by ascending arrival.
 class LoginQueue {
  public:
   LoginQueue();
@@ -37,7 +39,8 @@ class LoginQueue {
   std::size_t put_login(WaitingLogin login);
   void erase_login(ObjectId character);
   void erase_expired_logins(Instant now);
-  // Requires an entry.
+  // Both require an entry.
+  [[nodiscard]] const WaitingLogin& get_first_login() const;
   [[nodiscard]] WaitingLogin take_first_login();
 
   [[nodiscard]] const WaitingLogin* find_login(ObjectId character) const;

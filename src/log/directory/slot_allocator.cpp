@@ -57,6 +57,8 @@ void SlotAllocator::handle_request(ConnectionId connection, const proto::Account
   admit_login({.character = character,
                .account = request.account(),
                .requester = {connection, request.request()},
+               .may_use_reserved_slot =
+                   admission.may_use_reserved_slot() && get_limits().reserved_slot_count() > 0,
                .priority = admission.priority(),
                .arrival = admission.arrival(),
                .spent_ticket = admission.spent_ticket()},
@@ -123,7 +125,7 @@ void SlotAllocator::admit_login(WaitingLogin login,
       now >= return_end_time_ + return_duration) {
     return_end_time_ = now + return_duration;
   }
-  if (queue_.get_length() == 0 && can_grant_slot(now)) {
+  if (queue_.get_length() == 0 && can_grant_slot(login, now)) {
     grant_slot(std::move(login), now);
     reply.set_is_pending(true);
   } else {
@@ -255,7 +257,9 @@ Instant SlotAllocator::poll(Instant now) {
   if (state_ < State::collecting) return Instant::max();
   if (now >= collection_end_time_) state_ = State::granting;
   queue_.erase_expired_logins(now);
-  const auto can_grant = [&] { return queue_.get_length() > 0 && can_grant_slot(now); };
+  const auto can_grant = [&] {
+    return queue_.get_length() > 0 && can_grant_slot(queue_.get_first_login(), now);
+  };
   for (int count = 0; count < max_slice_size && can_grant(); ++count) {
     WaitingLogin login = queue_.take_first_login();
     // Otherwise its next request learns of the conflict.
@@ -272,12 +276,14 @@ void SlotAllocator::describe_slots(proto::Status& status) const {
   status.set_queued_login_count(queue_.get_length());
 }
 
-bool SlotAllocator::is_full() const {
-  return get_limits().max_player_count() != 0 && slots_.size() >= get_limits().max_player_count();
+bool SlotAllocator::is_full(bool may_use_reserved_slot) const {
+  const std::size_t withheld_count = may_use_reserved_slot ? 0 : get_limits().reserved_slot_count();
+  return get_limits().max_player_count() != 0 &&
+         slots_.size() + withheld_count >= get_limits().max_player_count();
 }
 
-bool SlotAllocator::can_grant_slot(Instant now) const {
-  return state_ == State::granting && !is_full() &&
+bool SlotAllocator::can_grant_slot(const WaitingLogin& login, Instant now) const {
+  return state_ == State::granting && !is_full(login.may_use_reserved_slot) &&
          (get_limits().max_player_count() == 0 ||
           (awaited_list_counts_.empty() && now >= return_end_time_));
 }
@@ -343,7 +349,7 @@ void SlotAllocator::load_slots(Instant now) {
   }
   // The start of a shard's first list may have gone to the former leader.
   if (counted_version_ < inherited_version_.value_or(0)) start_count(2);
-  state_ = is_full() ? State::collecting : State::granting;
+  state_ = is_full(/*may_use_reserved_slot=*/false) ? State::collecting : State::granting;
   collection_end_time_ = now + collection_duration;
   for (const auto& [source, report] : std::exchange(early_reports_, {}))
     handle_report(source, report, now);

@@ -61,8 +61,8 @@ class SlotAllocator {
   [[nodiscard]] const proto::PlayerLimits& get_limits() const {
     return authority_.get_metadata().definition->player_limits();
   }
-  [[nodiscard]] bool is_full() const;
-  [[nodiscard]] bool can_grant_slot(Instant now) const;
+  [[nodiscard]] bool is_full(bool may_use_reserved_slot) const;
+  [[nodiscard]] bool can_grant_slot(const WaitingLogin& login, Instant now) const;
   // Starts a count of the online characters if an edit has made slots necessary.
   void follow_definition();
   // No login is admitted until each shard has ended `list_count` lists of its online characters.
