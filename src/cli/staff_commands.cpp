@@ -71,6 +71,7 @@ void log_member_change(const fs::path& directory, const std::string& command,
   if (!member.role.empty()) arguments["role"] = member.role;
   if (!member.scope.actions.empty()) arguments["actions"] = member.scope.actions;
   if (!member.scope.events.empty()) arguments["events"] = member.scope.events;
+  if (!member.scope.endpoints.empty()) arguments["endpoints"] = member.scope.endpoints;
   console::OperationLog(directory).insert_operation({.staff_name = "local:" + get_user_name(),
                                                      .command = command,
                                                      .arguments = history::format_json(arguments),
@@ -118,6 +119,9 @@ void add_scope_options(CLI::App& parser, console::Scope& scope) {
   add_list_option(parser, "--actions", scope.actions,
                   "The script actions that an integration may invoke; a final * matches any rest");
   add_list_option(parser, "--events", scope.events, "Likewise, the events that it may read");
+  add_list_option(
+      parser, "--endpoints", scope.endpoints,
+      fmt::format("Those that it may use of {}", fmt::join(console::grantable_endpoints, ", ")));
 }
 
 void revoke_member(const MemberArguments& arguments) {
@@ -128,14 +132,15 @@ void revoke_member(const MemberArguments& arguments) {
 }
 
 void print_members(const MemberArguments& arguments) {
-  std::vector<Row> rows{{"NAME", "ROLE", "ADDED", "TOKEN", "ACTIONS", "EVENTS"}};
+  std::vector<Row> rows{{"NAME", "ROLE", "ADDED", "TOKEN", "ACTIONS", "EVENTS", "ENDPOINTS"}};
   for (const console::Member& member :
        console::MemberTable(find_console_directory(arguments.directory)).list_members()) {
     rows.push_back({member.name, console::get_role_name(member.role),
                     history::format_time(member.creation_time_us),
                     member.has_token ? "valid" : "none",
                     fmt::to_string(fmt::join(member.scope.actions, ",")),
-                    fmt::to_string(fmt::join(member.scope.events, ","))});
+                    fmt::to_string(fmt::join(member.scope.events, ",")),
+                    fmt::to_string(fmt::join(member.scope.endpoints, ","))});
   }
   std::cout << format_rows(rows).substr(1);
 }
@@ -271,8 +276,7 @@ void add_staff_commands(CLI::App& app) {
                                                      console::staff_role_names.end())));
   add_scope_options(add.parser, add.arguments.scope);
 
-  const auto scope =
-      add_command(staff, "scope", "Replace an integration's actions and events", change_scope);
+  const auto scope = add_command(staff, "scope", "Replace an integration's scope", change_scope);
   scope.parser.add_option("name", scope.arguments.name, "The integration")->required();
   add_directory_argument(scope.parser, scope.arguments.directory);
   add_scope_options(scope.parser, scope.arguments.scope);

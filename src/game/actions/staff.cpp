@@ -83,8 +83,9 @@ void validate_command(const Transaction& transaction, const Command& command, Ob
   require(command.type_case() != Command::TYPE_NOT_SET, proto::RESULT_MALFORMED);
   require_text(command.staff_name(), max_name_byte_count);
   require_text(command.reason(), max_chat_byte_count);
-  require(command.account().empty() || (command.allowlist().is_enabled() && target == ObjectId{} &&
-                                        is_valid_account(command.account())),
+  require(command.account().empty() ||
+              ((command.allowlist().is_enabled() || command.has_registration()) &&
+               target == ObjectId{} && is_valid_account(command.account())),
           proto::RESULT_MALFORMED);
   if (command.has_announce()) require_text(command.announce().text(), max_chat_byte_count);
   if (command.has_ban()) require(command.ban().expiry_wall_time_us() > 0, proto::RESULT_MALFORMED);

@@ -151,7 +151,7 @@ proto::ResultCode apply_user_command(proto::UserRow& row, const proto::StaffComm
       apply_access_command(later, *row.mutable_access());
       if (later.has_unban()) is_new_ban = false;
     }
-  } else if (!command.has_undelete()) {
+  } else if (!command.has_undelete() && !command.has_registration()) {
     add_direct_command(command, row);
   }
   raise_version(row, now_us);

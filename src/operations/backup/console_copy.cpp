@@ -100,7 +100,8 @@ void read_withdrawals(Database& database, std::int64_t previous_restore_id, Save
   history::Statement rows = database.prepare(R"(
     SELECT command, arguments ->> 'name', action,
       id > (SELECT coalesce(min(id), ?1) FROM operations WHERE command = 'restore' AND id > ?1),
-      coalesce(arguments -> 'actions', '[]'), coalesce(arguments -> 'events', '[]'), id
+      coalesce(arguments -> 'actions', '[]'), coalesce(arguments -> 'events', '[]'), id,
+      coalesce(arguments -> 'endpoints', '[]')
     FROM operations
     WHERE command IN ('add', 'revoke', 'scope', 'allowlist')
       AND coalesce(result, 'UNKNOWN') IN ('OK', 'UNKNOWN'))");
@@ -110,7 +111,8 @@ void read_withdrawals(Database& database, std::int64_t previous_restore_id, Save
     const bool is_later = rows.get_integer<bool>(3);
     if (command == "add" || command == "scope") {
       access.scope_operations[rows.get_bytes(1)][rows.get_integer(6)] = {
-          {nlohmann::json::parse(rows.get_bytes(4)), nlohmann::json::parse(rows.get_bytes(5))},
+          {nlohmann::json::parse(rows.get_bytes(4)), nlohmann::json::parse(rows.get_bytes(5)),
+           nlohmann::json::parse(rows.get_bytes(7))},
           is_later && command == "scope"};
     } else if (is_later && command == "revoke") {
       access.revoked_member_names.insert(rows.get_bytes(1));
@@ -500,6 +502,8 @@ std::optional<SavedAccess> ConsoleImporter::read_access(const BackupReader& file
         ALTER TABLE members ADD actions DEFAULT '["*"]';
         ALTER TABLE members ADD events DEFAULT '["*"]')");
     }
+    if (copy.prepare("SELECT * FROM members").get_column_count() == 6)
+      copy.execute("ALTER TABLE members ADD endpoints DEFAULT '[]'");
     access.members = console::read_member_table(copy);
     // The ids of a database that has replaced the restored one start at 1.
     const std::int64_t restore_id = read_previous_restore_id();

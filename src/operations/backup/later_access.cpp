@@ -239,12 +239,12 @@ bool is_erased_later(const history::ErasureList& erasures, const std::string& us
   });
 }
 
-constexpr std::array scope_lists{&Scope::actions, &Scope::events};
+constexpr std::array scope_lists{&Scope::actions, &Scope::events, &Scope::endpoints};
 
 // Returns the union of the scopes that the cluster has replaced, if it has replaced any.
 std::optional<Scope> unite_replaced_scopes(const ScopeOperations& operations) {
   std::optional<Scope> result;
-  Scope previous{{"*"}, {"*"}};  // It is unknown before the first operation.
+  Scope previous{{"*"}, {"*"}, {"*"}};  // It is unknown before the first operation.
   for (const auto& [id, operation] : operations) {
     if (operation.is_later_change) {
       if (!result) result.emplace();

@@ -92,7 +92,9 @@ void edit_users(const Authority& directory, proto::ShardState& state, const User
 std::string find_affected_user(const Authority& directory,
                                const proto::MessagePayload::Staff& staff) {
   const proto::StaffCommand& command = staff.command();
-  if (staff.has_result() || !is_user_command(command) || command.has_undelete()) return {};
+  if (staff.has_result() || !is_user_command(command) || command.has_undelete() ||
+      command.has_registration())
+    return {};
   return command.account().empty() ? get_user_key(directory, ObjectId{staff.target()})
                                    : make_account_key(command.account());
 }

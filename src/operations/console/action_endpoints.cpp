@@ -108,6 +108,33 @@ proto::Action make_command(const ApiRequest& request, ObjectId target) {
   return action;
 }
 
+// With `registers`, an unknown account gets its first character, which keeps the effect of the
+// request until the user's first login. A repetition of this step changes nothing.
+void register_account_if_requested(Backend& backend, const ApiRequest& request) {
+  if (!request.arguments.value("registers", false)) return;
+  if (!request.arguments.contains("account"))
+    throw std::invalid_argument("registers applies to `account`, which is missing");
+  const std::string account = request.arguments["account"];
+  if (!is_valid_account(account) || account.starts_with(console_account_prefix)) {
+    throw std::invalid_argument(
+        "account has the reserved character U+001F, or the reserved prefix \"console:\"");
+  }
+  if (!backend.city.list_characters(account).empty()) return;
+  Operation operation{.staff_name = request.member.name,
+                      .command = "register",
+                      .arguments = history::format_json({{"account", account}}),
+                      .action = make_command(request, {})};
+  operation.action.mutable_staff()->set_account(account);
+  operation.action.mutable_staff()->mutable_registration();
+  const std::int64_t id = backend.sender.submit_operation(operation, request.deadline);
+  if (backend.operations.wait_for_result(id, request.deadline).result != success_result) {
+    throw ApiError(ErrorStatus::unavailable,
+                   fmt::format("the registration, operation {}, has not succeeded yet; nothing "
+                               "else was sent",
+                               id));
+  }
+}
+
 proto::Action make_account_command(Backend& backend, const ApiRequest& request) {
   return make_command(request, backend.city.resolve_account(request.arguments["account"]));
 }
@@ -147,6 +174,12 @@ std::string describe_longer_ban(const Backend& backend, const proto::Action& ban
 }
 
 proto::Action build_ban(Backend& backend, const ApiRequest& request) {
+  std::optional<Duration> duration;
+  if (request.arguments.contains("duration"))
+    duration = history::parse_duration(request.arguments["duration"]);
+  if (duration && *duration < 1s)
+    throw std::invalid_argument("duration must be at least 1s; omit it for a permanent ban");
+  register_account_if_requested(backend, request);
   proto::Action action = make_account_command(backend, request);
   std::int64_t start_us = history::to_time_us(WallTime::clock::now());
   if (request.arguments.value("extends", false)) {
@@ -157,13 +190,7 @@ proto::Action build_ban(Backend& backend, const ApiRequest& request) {
     start_us = std::clamp(*current_expiry_us, start_us, permanent_ban_expiry_us);
   }
   std::int64_t expiry_us = permanent_ban_expiry_us;
-  if (request.arguments.contains("duration")) {
-    const Duration duration = history::parse_duration(request.arguments["duration"]);
-    if (duration < 1s) {
-      throw std::invalid_argument("duration must be at least 1s; omit it for a permanent ban");
-    }
-    expiry_us = std::min(expiry_us, start_us + to_microseconds(duration));
-  }
+  if (duration) expiry_us = std::min(expiry_us, start_us + to_microseconds(*duration));
   action.mutable_staff()->mutable_ban()->set_expiry_wall_time_us(expiry_us);
   return action;
 }
@@ -315,6 +342,7 @@ proto::Action build_invocation(Backend& backend, const ApiRequest& request) {
   }
   if (arguments.contains("character") && !arguments.contains("account"))
     throw std::invalid_argument("character is a number of `account`, which is missing");
+  register_account_if_requested(backend, request);
   if (arguments.contains("account")) {
     action.set_target(to_number(resolve_character(backend, arguments)));
   } else if (arguments.contains("target")) {
@@ -335,6 +363,10 @@ std::vector<Endpoint> list_action_endpoints() {
   const Parameter reason = make_text("reason", "Saved in the log", game::max_chat_byte_count);
   const Parameter optional_reason = reason.make_optional();
   const Parameter enabled = make_boolean("enabled", "false undoes it", true);
+  // It has no default, which would differ from the saved arguments of earlier idempotency keys.
+  const Parameter registers =
+      Parameter{"registers", Parameter::Type::boolean, "Also for an account before its first login"}
+          .make_optional();
   const Parameter amount = make_integer("amount", "Cash", 1, max_amount).make_optional();
   const Parameter quantity = make_integer("quantity", "Units", 1, max_amount).make_optional();
   const Parameter type = make_text("type", "A type of the world files", game::max_name_byte_count);
@@ -361,7 +393,7 @@ std::vector<Endpoint> list_action_endpoints() {
       {account, make_text("duration", "Like 12h or 7d; permanent without it", 32).make_optional(),
        Parameter{"extends", Parameter::Type::boolean, "true adds the duration to the present ban"}
            .make_optional(),
-       reason});
+       reason, registers});
   add("unban", moderator, build_unban, "End a ban", {account, optional_reason});
   add("allowlist", moderator, build_allowlist, "Admit an account, also before its first login",
       {account, enabled, optional_reason});
@@ -416,7 +448,7 @@ std::vector<Endpoint> list_action_endpoints() {
       {make_text("action", "The action's name", game::max_name_byte_count),
        Parameter{"arguments", Parameter::Type::json, "JSON"}.make_optional(json::object()),
        make_text("account", "The target, if it is a player", 120).make_optional(), character,
-       make_object_name("target", "Any other target").make_optional()});
+       make_object_name("target", "Any other target").make_optional(), registers});
   endpoints.back().allows_integration = true;
   return endpoints;
 }

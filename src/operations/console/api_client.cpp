@@ -13,8 +13,6 @@ namespace {
 namespace fs = std::filesystem;
 using nlohmann::json;
 
-constexpr long request_timeout_s = 60;
-
 std::size_t append_body(char* bytes, std::size_t size, std::size_t count, void* body) {
   static_cast<std::string*>(body)->append(bytes, size * count);
   return size * count;
@@ -87,7 +85,7 @@ ApiReply call_api(const ApiAccess& access, const ApiCall& call) {
   load_curl().easy_setopt(curl, CURLOPT_PROXY,
                           "");  // A proxy of the environment would see the token.
   load_curl().easy_setopt(curl, CURLOPT_HTTPHEADER, headers.get());
-  load_curl().easy_setopt(curl, CURLOPT_TIMEOUT, request_timeout_s);
+  load_curl().easy_setopt(curl, CURLOPT_TIMEOUT, call.timeout_s);
   load_curl().easy_setopt(curl, CURLOPT_WRITEFUNCTION, append_body);
   load_curl().easy_setopt(curl, CURLOPT_WRITEDATA, &body);
   if (call.is_post) load_curl().easy_setopt(curl, CURLOPT_POSTFIELDS, request_body.c_str());

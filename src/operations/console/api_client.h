@@ -24,6 +24,7 @@ struct ApiCall {
   bool is_post = false;
   nlohmann::json arguments;
   std::string idempotency_key;
+  long timeout_s = 60;
 };
 
 struct ApiReply {

@@ -9,7 +9,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int schema_version = 2;
+constexpr int schema_version = 3;
 
 // The service account is random, so that two console directories never share action sequences.
 // backup/console_copy.cpp reads and writes these tables too.
@@ -42,6 +42,11 @@ WHERE role = 'integration';
 PRAGMA user_version = 2;
 )";
 
+constexpr auto version_3_changes = R"(
+ALTER TABLE members ADD endpoints TEXT NOT NULL DEFAULT '[]';
+PRAGMA user_version = 3;
+)";
+
 }  // namespace
 
 history::Database open_database(const fs::path& directory) {
@@ -54,6 +59,7 @@ history::Database open_database(const fs::path& directory) {
     database.execute(version_1_tables);
   }
   if (database.query_integer("PRAGMA user_version") == 1) database.execute(version_2_changes);
+  if (database.query_integer("PRAGMA user_version") == 2) database.execute(version_3_changes);
   database.execute("COMMIT");
   database.enable_write_ahead_log();
   const std::int64_t version = database.query_integer("PRAGMA user_version");

@@ -8,7 +8,7 @@ using nlohmann::json;
 HttpResponse describe_session(Backend& backend, const ApiRequest& request) {
   json endpoints = json::object();
   for (const Endpoint& endpoint : get_endpoints()) {
-    if (!endpoint.is_allowed(request.member.role)) continue;
+    if (!endpoint.is_allowed(request.member)) continue;
     endpoints[endpoint.name] = {{"method", endpoint.is_post() ? "POST" : "GET"},
                                 {"takes_idempotency_key", endpoint.type == Endpoint::Type::action},
                                 {"summary", endpoint.summary},

@@ -40,8 +40,10 @@ struct Endpoint {
   };
 
   [[nodiscard]] bool is_post() const { return type == Type::operation || type == Type::action; }
-  [[nodiscard]] bool is_allowed(StaffRole role) const {
-    return role >= minimum_role || (role == StaffRole::integration && allows_integration);
+  [[nodiscard]] bool is_allowed(const Member& member) const {
+    return member.role >= minimum_role ||
+           (member.role == StaffRole::integration &&
+            (allows_integration || is_name_covered(member.scope.endpoints, name)));
   }
 
   std::string name;

@@ -18,7 +18,8 @@ constexpr std::size_t max_member_name_byte_count = 64;
 
 // A member without a token has its name in token_hash, as text, which equals no blob.
 constexpr std::string_view select_members =
-    "SELECT name, role, time_us, actions, events, typeof(token_hash) = 'blob' FROM members";
+    "SELECT name, role, time_us, actions, events, typeof(token_hash) = 'blob', endpoints FROM "
+    "members";
 
 std::vector<Member> read_members(history::Statement& rows) {
   std::vector<Member> members;
@@ -27,17 +28,24 @@ std::vector<Member> read_members(history::Statement& rows) {
         {rows.get_bytes(0),
          parse_role(rows.get_bytes(1)),
          rows.get_integer(2),
-         {nlohmann::json::parse(rows.get_bytes(3)), nlohmann::json::parse(rows.get_bytes(4))},
+         {nlohmann::json::parse(rows.get_bytes(3)), nlohmann::json::parse(rows.get_bytes(4)),
+          nlohmann::json::parse(rows.get_bytes(6))},
          rows.get_integer<bool>(5)});
   }
   return members;
 }
 
 void check_scope(StaffRole role, const Scope& scope) {
-  if ((role == StaffRole::integration) == (scope.actions.empty() && scope.events.empty())) {
-    throw std::invalid_argument(role == StaffRole::integration
-                                    ? "an integration needs --actions, --events or both"
-                                    : "--actions and --events are only for the role integration");
+  if ((role == StaffRole::integration) == (scope == Scope())) {
+    throw std::invalid_argument(
+        role == StaffRole::integration
+            ? "an integration needs --actions, --events or --endpoints"
+            : "--actions, --events and --endpoints are only for the role integration");
+  }
+  for (const std::string& name : scope.endpoints) {
+    if (std::ranges::count(grantable_endpoints, name) > 0) continue;
+    throw std::invalid_argument(fmt::format("--endpoints has \"{}\"; expected names among {}", name,
+                                            fmt::join(grantable_endpoints, ", ")));
   }
   if (scope.events.size() > history::max_feed_name_count) {
     throw std::invalid_argument(fmt::format("--events has {} names; the limit is {}",
@@ -76,8 +84,11 @@ void Member::require_scope(std::vector<std::string> Scope::*list,
   throw ApiError(
       ErrorStatus::forbidden,
       fmt::format("\"{}\" is not among the {} of {}, [{}]; `nimbara staff scope` changes them",
-                  requested, list == &Scope::actions ? "actions" : "events", name,
-                  fmt::join(scope.*list, ", ")));
+                  requested,
+                  list == &Scope::actions  ? "actions"
+                  : list == &Scope::events ? "events"
+                                           : "endpoints",
+                  name, fmt::join(scope.*list, ", ")));
 }
 
 StaffRole parse_role(std::string_view name) {
@@ -120,10 +131,11 @@ std::string MemberTable::add_member(const std::string& name, StaffRole role, con
   }
   std::string token = generate_staff_token();
   const std::lock_guard lock(mutex_);
-  database_.prepare("INSERT INTO members VALUES (?, ?, ?, ?, ?, ?) ON CONFLICT (name) DO NOTHING")
+  database_
+      .prepare("INSERT INTO members VALUES (?, ?, ?, ?, ?, ?, ?) ON CONFLICT (name) DO NOTHING")
       .run(name, get_role_name(role), history::Blob{hash_token(token)},
            history::to_time_us(WallTime::clock::now()), history::format_json(scope.actions),
-           history::format_json(scope.events));
+           history::format_json(scope.events), history::format_json(scope.endpoints));
   if (database_.query_integer("SELECT changes()") == 0) {
     throw std::invalid_argument(
         fmt::format("a member is named \"{}\"; `nimbara staff reissue` replaces its token", name));
@@ -138,7 +150,8 @@ void MemberTable::set_scope(const std::string& name, const Scope& scope) {
 
 bool MemberTable::narrow_scope(const Member& member, const Scope& limit) {
   const Scope scope{intersect_names(member.scope.actions, limit.actions),
-                    intersect_names(member.scope.events, limit.events)};
+                    intersect_names(member.scope.events, limit.events),
+                    intersect_names(member.scope.endpoints, limit.endpoints)};
   if (scope == member.scope) return false;
   write_scope(member.name, scope);
   return true;
@@ -147,8 +160,11 @@ bool MemberTable::narrow_scope(const Member& member, const Scope& limit) {
 void MemberTable::write_scope(const std::string& name, const Scope& scope) {
   const std::lock_guard lock(mutex_);
   database_
-      .prepare("UPDATE members SET actions = ?, events = ? WHERE name = ? AND role = 'integration'")
-      .run(history::format_json(scope.actions), history::format_json(scope.events), name);
+      .prepare(
+          "UPDATE members SET actions = ?, events = ?, endpoints = ? WHERE name = ? AND role = "
+          "'integration'")
+      .run(history::format_json(scope.actions), history::format_json(scope.events),
+           history::format_json(scope.endpoints), name);
   if (database_.query_integer("SELECT changes()") == 0) {
     throw std::invalid_argument(fmt::format("no integration is named \"{}\"", name));
   }

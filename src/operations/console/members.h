@@ -20,10 +20,15 @@ inline constexpr std::array staff_role_names{"integration", "viewer", "moderator
 // Throws std::invalid_argument for an unknown name.
 [[nodiscard]] StaffRole parse_role(std::string_view name);
 
+// None of them shows private text, or creates goods or tokens.
+inline constexpr std::array grantable_endpoints{"status", "players", "characters", "allowlist",
+                                                "kick",   "ban",     "unban"};
+
 // What an integration may use: names, or prefixes that end with '*'.
 struct Scope {
   std::vector<std::string> actions;
   std::vector<std::string> events;
+  std::vector<std::string> endpoints{};  // Whole names of grantable_endpoints.
   bool operator==(const Scope&) const = default;
 };
 

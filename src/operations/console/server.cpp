@@ -32,7 +32,9 @@ const Endpoint& find_endpoint(const HttpRequest& request, const Member& member) 
   if (endpoint->is_post() != request.is_post) {
     throw ApiError(ErrorStatus::wrong_method, request.is_post ? "expected GET" : "expected POST");
   }
-  if (!endpoint->is_allowed(member.role)) {
+  if (std::ranges::count(grantable_endpoints, name) > 0)
+    member.require_scope(&Scope::endpoints, name);
+  if (!endpoint->is_allowed(member)) {
     throw ApiError(ErrorStatus::forbidden, fmt::format("{} needs the role {}; {} has the role {}",
                                                        name, get_role_name(endpoint->minimum_role),
                                                        member.name, get_role_name(member.role)));

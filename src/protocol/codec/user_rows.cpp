@@ -87,7 +87,7 @@ std::optional<UserDenial> find_user_denial(const proto::Access& access, bool is_
 
 bool is_user_command(const proto::StaffCommand& command) {
   return command.has_ban() || command.has_unban() || command.has_allowlist() ||
-         command.has_undelete();
+         command.has_undelete() || command.has_registration();
 }
 
 void apply_access_command(const proto::StaffCommand& command, proto::Access& access) {

@@ -80,11 +80,30 @@ await test("access to the API", (context) => runInCity({}, async (city) => {
     const invokeEcho = () => city.post("invoke", { action: "echo" }, { token, key: "1" });
     assert.match((await invokeEcho()).body.error, /"echo" is not among the actions of integration/);
 
-    assert.match((await city.runStaffCommand("add", "shop", "--role", "integration")).stderr, /needs --actions, --events or both/);
+    assert.match((await city.runStaffCommand("add", "shop", "--role", "integration")).stderr, /needs --actions, --events or --endpoints/);
     assert.match((await city.runStaffCommand("scope", "viewer", "--events", "chat")).stderr, /no integration is named/);
     assert.equal((await city.runStaffCommand("scope", "integration", "--actions", "echo")).exitCode, 0);
     assert.equal((await city.finishOperation("invoke", { action: "echo" }, "1", token)).result, "OK");
     assert.equal((await city.get("events", {}, { token })).status, 403);
+  });
+
+  await context.test("an integration uses only its endpoints", async () => {
+    const { stdout } = await city.runStaffCommand("add", "bot", "--role", "integration", "--endpoints", "players,allowlist,kick,ban");
+    const token = stdout.trim();
+    const { endpoints } = (await city.get("session", {}, { token })).body;
+    assert.deepEqual(Object.keys(endpoints).sort(), ["allowlist", "ban", "events", "invoke", "kick", "players", "session"]);
+    assert.ok((await city.get("players", {}, { token })).body.players.some(({ account }) => account === "ada"));
+    assert.equal((await city.finishOperation("allowlist", { account: "visitor" }, "1", token)).result, "OK");
+    assert.equal((await city.finishOperation("ban", { account: "visitor", reason: "a test" }, "2", token)).result, "OK");
+    assert.match((await city.post("unban", { account: "visitor" }, { token })).body.error, /"unban" is not among the endpoints of bot/);
+    for (const name of ["history", "object"]) assert.equal((await city.get(name, { object: "ada" }, { token })).status, 403);
+    assert.equal((await city.get("events", {}, { token })).status, 403);
+    assert.equal((await city.post("invoke", { action: "echo" }, { token, key: "3" })).status, 403);
+
+    for (const name of ["token", "history", "*"])
+      assert.match((await city.runStaffCommand("scope", "bot", "--endpoints", name)).stderr, /expected names among status, players/);
+    assert.equal((await city.runStaffCommand("scope", "bot", "--actions", "*", "--events", "*")).exitCode, 0);
+    assert.equal((await city.get("players", {}, { token })).status, 403);
   });
 
   await context.test("another site's POST is refused, and a proxy's is served", async () => {

@@ -123,11 +123,11 @@ TEST_F(RestoredAccessTest, ReadsTheMembersBeforeADamagedNewestFile) {
 }
 
 TEST_F(RestoredAccessTest, IntegrationGetsTheIntersectionOfItsScopes) {
-  std::ignore =
-      members.add_member("shop", StaffRole::integration, {{"deliver", "ping"}, {"order.*"}});
+  std::ignore = members.add_member("shop", StaffRole::integration,
+                                   {{"deliver", "ping"}, {"order.*"}, {"ban", "kick"}});
   write_full_file(1);
   write_increment(3);
-  members.set_scope("shop", {{"p*", "refund"}, {"order.paid", "chat"}});
+  members.set_scope("shop", {{"p*", "refund"}, {"order.paid", "chat"}, {"kick", "unban"}});
   write_increment(4);
 
   restore_backup(format_time(2));
@@ -135,6 +135,7 @@ TEST_F(RestoredAccessTest, IntegrationGetsTheIntersectionOfItsScopes) {
   const console::Scope scope = open_restored_members().list_members().at(0).scope;
   EXPECT_THAT(scope.actions, ElementsAre("ping"));
   EXPECT_THAT(scope.events, ElementsAre("order.paid"));
+  EXPECT_THAT(scope.endpoints, ElementsAre("kick"));
 }
 
 TEST_F(RestoredAccessTest, ClusterFromAnEarlierCutWithdrawsNothing) {
