@@ -161,6 +161,7 @@ The [manual](../docs) describes the present.
 
 - [Local launcher](launcher.md)
 - [A self-contained package](packaging.md)
+- [A login service without shared state](login-service.md)
 - [Live map](live-map.md)
 - [The console: one API, bearer tokens, and state from the history's copy](console.md)
 - [Idempotency keys across a crash of the console](idempotency-keys.md)

@@ -9,7 +9,7 @@ import path from "node:path";
 // No test of these directories waits for the wall clock, so none fails for lack of CPU time.
 const DETERMINISTIC_LABELS = new Set([
   ...["authority", "checker", "coordinator", "core", "districts", "fuzz", "game", "gateway", "import", "index", "log"],
-  ...["physics", "protocol", "raft", "script", "shard", "simulation", "simulator"],
+  ...["login", "physics", "protocol", "raft", "script", "shard", "simulation", "simulator"],
 ]);
 // The release build runs every seed, and an instrumented build is about ten times slower.
 const INSTRUMENTED_SEED_COUNTS = { NIMBARA_SEED_COUNT: 10, NIMBARA_RAFT_SEED_COUNT: 10 };

@@ -11,6 +11,7 @@
 #include "cli/commands.h"
 #include "cli/console_server.h"
 #include "cli/demo_city.h"
+#include "cli/login_commands.h"
 #include "cli/termination_signals.h"
 #include "cli/world_watcher.h"
 #include "net/address.h"
@@ -67,7 +68,8 @@ class Supervisor {
       print_line(description + (has_crashed ? "; restarting it" : ""));
       if (!has_crashed) continue;
       restart_times_[exit.id] =
-          now + (is_console && has_failed ? console_error_restart_delay : restart_delay);
+          now + (exit.id.role == console_process.role && has_failed ? console_error_restart_delay
+                                                                    : restart_delay);
     }
     restart_due_processes(now);
   }
@@ -151,7 +153,7 @@ LocalDemo make_local_demo(LocalCluster& cluster) {
               }};
 }
 
-void serve_until_signal(LocalCluster& cluster, std::size_t bot_count,
+void serve_until_signal(LocalCluster& cluster, std::size_t bot_count, bool has_login,
                         const TerminationSignals& signals) {
   const Deployment deployment = cluster.get_deployment();
   if (bot_count > 0 && deployment.gateway_addresses.empty()) {
@@ -181,7 +183,8 @@ void serve_until_signal(LocalCluster& cluster, std::size_t bot_count,
                          (cluster.get_directory().get_root() / "logs").string()));
   WorldWatcher watcher(cluster, credentials);
   const std::filesystem::path& root = cluster.get_directory().get_root();
-  const bool runs_console = !cluster.get_process_ids(console_process.role).empty();
+  const bool runs_console =
+      std::ranges::count(cluster.get_process_ids(console_process.role), console_process) > 0;
   // A console that was killed has left its former address there.
   if (runs_console) {
     std::error_code ignored_error;  // The console reports a directory that it can't write.
@@ -204,11 +207,10 @@ void serve_until_signal(LocalCluster& cluster, std::size_t bot_count,
   if (bot_count > 0) bots.emplace(root, bot_count, bot_log_file);
   print_line(fmt::format("Gateways: {}", fmt::join(deployment.gateway_addresses, " ")));
   if (map) print_line("Live map: " + map->get_url());
-  if (map && map->has_play_page()) {
-    print_line("Play: " + map->get_url() + "play/");
-  } else if (!deployment.gateway_addresses.empty()) {
+  const bool has_guest_page = map && map->has_play_page();
+  if (has_guest_page) print_line("Play: " + map->get_url() + "play/");
+  if ((has_login || !has_guest_page) && !deployment.gateway_addresses.empty())
     print_line("Game page: " + get_game_page_url(deployment.gateway_addresses.front()));
-  }
   if (console_login) print_line(*console_login);
   print_line("Press Ctrl-C to stop.");
   while (!signals.wait_for_signal(supervision_interval)) {
@@ -296,11 +298,15 @@ void run_up(const UpArguments& arguments) {
   if (world::has_world_files(arguments.directory)) {
     create_missing_cluster_files(arguments.directory);
   }
+  const std::optional<std::string> login_url = prepare_login_service(arguments.directory);
   std::vector<std::string> page_gateways;
   const auto get_process_options = [&](ProcessId id) {
     ProcessOptions options;
-    if (arguments.allows_plaintext && (id.role == Role::gateway || id == console_process))
+    if (arguments.allows_plaintext &&
+        (id.role == Role::gateway || id == console_process || id == login_process))
       options.extra_arguments.emplace_back("--allow-plaintext");
+    if (id.role == Role::gateway && login_url)
+      options.extra_arguments.push_back("--login-url=" + *login_url);
     if (id.role == Role::gateway && !page_gateways.empty()) {
       options.extra_arguments.push_back(
           fmt::format("--page-gateways={}", fmt::join(page_gateways, ",")));
@@ -310,13 +316,14 @@ void run_up(const UpArguments& arguments) {
   cluster.emplace(arguments.directory,
                   LocalClusterOptions{.is_archiving = arguments.is_archiving,
                                       .runs_console = !arguments.omits_console,
+                                      .runs_login = login_url.has_value(),
                                       .advertises_gateways = true,
                                       .get_process_options = get_process_options});
   page_gateways = cluster->get_deployment().gateway_addresses;
   std::erase_if(page_gateways, [](const std::string& address) {
     return net::is_wildcard(net::parse_address(address));
   });
-  serve_until_signal(*cluster, arguments.bot_count, signals);
+  serve_until_signal(*cluster, arguments.bot_count, login_url.has_value(), signals);
   cluster->stop_for_restart();
   print_line("Stopped. The world is saved in " + arguments.directory.string());
 }

@@ -11,6 +11,7 @@ void add_commands(CLI::App& app) {
   add_level_command(app);
   add_test_command(app);
   add_role_commands(app);
+  add_login_commands(app);
   add_administrator_commands(app);
   add_profile_command(app);
   add_machine_commands(app);

@@ -13,6 +13,7 @@ void add_role_commands(CLI::App& app);
 void add_administrator_commands(CLI::App& app);
 void add_machine_commands(CLI::App& app);
 void add_history_commands(CLI::App& app);
+void add_login_commands(CLI::App& app);
 void add_staff_commands(CLI::App& app);
 void add_bench_commands(CLI::App& app);
 void add_level_command(CLI::App& app);

@@ -124,6 +124,7 @@ struct Site {
   net::Address address;
   HttpServer::Handler handler;
   bool accepts_any_host = false;
+  bool accepts_any_origin = false;
   Duration post_timeout;
   net::asio::thread_pool::executor_type workers;
 };
@@ -227,7 +228,7 @@ class HttpSession : public HttpConnection,
       return {.status_code = 403,
               .body = "the Host header must be localhost, an IP address or the listen host\n"};
     }
-    if (request.is_post && !is_own_origin(request)) {
+    if (request.is_post && !site_->accepts_any_origin && !is_own_origin(request)) {
       return {.status_code = 403, .body = "the Origin header must name this server\n"};
     }
     try {
@@ -327,9 +328,9 @@ struct HttpServer::State {
 HttpServer::HttpServer(const std::string& address, Handler handler,
                        const HttpServerOptions& options)
     : state_(std::make_unique<State>(net::parse_address(address), options)) {
-  auto site = std::make_shared<const Site>(Site{state_->listener.get_address(), std::move(handler),
-                                                options.accepts_any_host, options.post_timeout,
-                                                state_->workers.get_executor()});
+  auto site = std::make_shared<const Site>(
+      Site{state_->listener.get_address(), std::move(handler), options.accepts_any_host,
+           options.accepts_any_origin, options.post_timeout, state_->workers.get_executor()});
   const std::size_t connection_limit =
       std::max(min_connection_limit, connection_count_per_worker * options.worker_count);
   state_->listener.start([site = std::move(site), connections = ConnectionTable(connection_limit),

@@ -42,6 +42,8 @@ struct HttpResponse {
 struct HttpServerOptions {
   // For a site that is public, or that authenticates every request by itself.
   bool accepts_any_host = false;
+  // For a site whose POST requests rely on neither a cookie nor the client's address.
+  bool accepts_any_origin = false;
   std::size_t worker_count = 1;        // The number of handler calls that may overlap.
   net::ServerCertificate certificate;  // With it, the server speaks HTTPS.
   // A POST whose handler has not returned by then gets status 500, and may still take effect.

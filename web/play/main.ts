@@ -97,10 +97,8 @@ try {
   const loginEvents: GameEvent[] = [];
   const unsubscribe = client.on("event", (event) => loginEvents.push(event));
   await client.ready;
-  addEventListener("pagehide", () => {
-    void client.logout();
-    client.abortSession(); // The page will read no further result.
-  });
+  // A logout would free the player's slot, and the page can't tell a reload from its closing.
+  addEventListener("pagehide", () => client.abortSession());
   await runPage(client, config, () => (unsubscribe(), loginEvents));
   throw await client.ended;
 } catch (error) {

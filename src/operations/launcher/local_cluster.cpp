@@ -58,6 +58,7 @@ LocalCluster::LocalCluster(const std::filesystem::path& directory, LocalClusterO
   add_children(Role::simulation, std::vector<std::string>(deployment_.simulation_node_count));
   add_children(Role::gateway, deployment_.gateway_addresses);
   if (options_.runs_console) children_[console_process] = {};
+  if (options_.runs_login) children_[login_process] = {};
 }
 
 LocalCluster::~LocalCluster() {
@@ -119,6 +120,7 @@ LocalCluster::Child& LocalCluster::find_child(ProcessId id) const {
 }
 
 std::vector<std::string> LocalCluster::make_arguments(ProcessId id) const {
+  if (id == login_process) return {options_.executable, "login", directory_.get_root()};
   std::vector<std::string> arguments{options_.executable};
   const auto append = [&](std::initializer_list<std::string> more) {
     arguments.insert(arguments.end(), more);

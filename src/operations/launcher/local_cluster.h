@@ -31,6 +31,7 @@ struct LocalClusterOptions {
   std::filesystem::path executable;  // The nimbara binary; empty means the running executable.
   bool is_archiving = false;         // To ClusterDirectory::get_archive_directory.
   bool runs_console = false;         // As console_process.
+  bool runs_login = false;           // As login_process.
   bool advertises_gateways = false;  // Also the two gateways of one shard, which need no areas.
   // Called at each start of a process; may be empty.
   std::function<ProcessOptions(ProcessId)> get_process_options;

@@ -15,10 +15,12 @@ struct ProcessId {
 };
 
 inline constexpr ProcessId console_process{Role::administrator, 0};
+inline constexpr ProcessId login_process{Role::administrator, 1};  // It gets no such credential.
 
 // Returns "replica-0", "simulation-3", ...: the name of the log file and the node_name of a node.
 [[nodiscard]] inline std::string get_process_name(ProcessId id) {
   if (id == console_process) return "console";
+  if (id == login_process) return "login";
   return net::get_role_name(id.role) + "-" + std::to_string(id.index);
 }
 

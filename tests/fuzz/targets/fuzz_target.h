@@ -40,6 +40,7 @@ struct Target {
 [[nodiscard]] std::vector<Target> list_client_protocol_targets();
 [[nodiscard]] std::vector<Target> list_game_targets();
 [[nodiscard]] std::vector<Target> list_level_targets();
+[[nodiscard]] std::vector<Target> list_login_targets();
 [[nodiscard]] std::vector<Target> list_operator_targets();
 [[nodiscard]] std::vector<Target> list_raft_targets();
 [[nodiscard]] std::vector<Target> list_shard_targets();

@@ -11,6 +11,7 @@ import { ROOT, listCodeBlocks, listPages } from "./pages.js";
 
 const pages = ["guides", "operations", "reference"].flatMap((name) => listPages(path.join(ROOT, "docs", name)));
 const isClusterConfiguration = (block) => /^\[+(history|webhooks)\]/m.test(block);
+const isLoginConfiguration = (block) => /^\[providers\./m.test(block);
 
 // Returns [page name, block] for the blocks that satisfy `predicate`.
 function findBlocks(language, predicate = () => true) {
@@ -34,7 +35,7 @@ await test("every block of world files is valid", async () => {
   for (const name of ["city", "casino"]) fs.copyFileSync(`${ROOT}/tests/system/play/terrace.glb`, `${world.directory}/map/${name}.glb`);
   world.writeFiles(Object.fromEntries(Object.entries(makeWardrobeFiles()).filter(([name]) => name.startsWith("client/"))));
   // blender.md has a whole world.toml, which tests/system/play/level_test.js runs.
-  for (const [page, block] of findBlocks("toml", (text) => !isClusterConfiguration(text) && !text.includes("bounds_m"))) {
+  for (const [page, block] of findBlocks("toml", (text) => !isClusterConfiguration(text) && !isLoginConfiguration(text) && !text.includes("bounds_m"))) {
     world.writeFiles({ "world.toml": `${settings}\n${block}` });
     await assert.doesNotReject(requireCommand("validate", world.directory), page);
   }
@@ -52,6 +53,14 @@ await test("the console accepts every block of cluster.toml, and its history eve
   for (const [, query] of findBlocks("sql")) {
     execFileSync("python3", ["-c", "import sqlite3, sys; sqlite3.connect(sys.argv[1]).execute(sys.argv[2])", `${world.directory}/history/history.sqlite`, query]);
   }
+});
+
+// The service reads its keys after login.toml, and contacts no provider without them.
+await test("the login service accepts every block of login.toml", async () => {
+  const settings = findBlocks("toml", isLoginConfiguration).map(([, block]) => block).join("\n").replace(/^url = "https:\/\/[^/"]*/gm, 'url = "https://127.0.0.1:1');
+  const secretFiles = [...settings.matchAll(/_file = "(.*)"/g)].map(([, name]) => [name, "secret"]);
+  const world = await createStarterWorld({ "login.toml": settings, ...Object.fromEntries(secretFiles) });
+  await assert.rejects(requireCommand("login", world.directory), /sealing_key does not exist/);
 });
 
 await test("every script loads, and calls only declared functions", async () => {

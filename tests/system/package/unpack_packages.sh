@@ -66,7 +66,7 @@ check_restart_policy() {
 
 check_reload_commands() {
   local unit
-  for unit in "$1"/lib/systemd/system/nimbara{,-gateway,-console}.service; do
+  for unit in "$1"/lib/systemd/system/nimbara{,-gateway,-console,-login}.service; do
     grep -q '^ExecReload=kill -HUP' "$unit" || fail "$unit lacks ExecReload for its certificate"
   done
 }

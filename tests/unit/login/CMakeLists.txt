@@ -1,0 +1,1 @@
+nimbara_add_tests(login nimbara_login)
