@@ -204,6 +204,7 @@ The [manual](../docs) describes the present.
 - [Turning the promises into checks](checker-definitions.md)
 - [The checker's timeline](checker-timeline.md)
 - [Checking a city of several shards](checking-districts.md)
+- [Checking a rehearsal where its evidence lies](distributed-check.md)
 - [Checking a scripted trade](scripted-trade.md)
 - [The excuse of a rate-limited client](slow-reader-excuse.md)
 - [Scenario results that had no explanation](unexplained-scenario-results.md)

@@ -168,6 +168,26 @@ Two obstacles appeared only at size:
   change the workload, since they don't see each other's players. The harness now forks bot processes, with the positions and targets in
   shared memory. With two of them, all 10,000 bots logged in and played on four cores, at 2 Hz and without TLS; that run was overloaded.
 
+## Fifth design: decoding the sample after the run
+
+`plaza_5000` was invalid, because its bots decoded 435 ms late. The aim was half the CPU per player. **It was missed:** the gain is a fifth.
+
+The load was 400 bots among 4,600 steering NPCs in that plaza, at 81 kB/s each, which is half of the real plaza's downlink. The bots had one
+core of a busy machine for 12 s. In their profile the kernel had 33%, OpenSSL 15%, the recorder 13% and the view decoder 12%.
+
+The second design had rejected storing the bytes, because bots chose targets from their views. Light bots no longer do. A sampled one now
+decodes only its own group, like the others, stores its frames, and decodes them after the run with the client library's decoder. The sample
+was also drawn without regard to the threads, so one thread could get far more than its share. The changes were timed only together.
+
+| Three alternating runs | Before | After |
+|---|---|---|
+| CPU per player-second, µs | 1,016, 839, 964 | 692, 751, 781 |
+| Decode lag p99, ms | 9.0, 7.8, 7.9 | 4.6, 7.5, 5.6 |
+| Memory during the load, MiB | 256, 254, 255 | 138, 134, 131 |
+
+Of what remains, the kernel has 45% and OpenSSL 15%: about 440 µs, which is nearly the aim by itself. `send` has 29 points, of which 18 are
+the gateway's receive path on loopback. No function of ours has over 2.5%. In a light run the decode lag no longer includes a whole view.
+
 ## Keeping the workload honest
 
 - **Reactions have their own timer.** A bot that accepted a trade inside its frame handler would
