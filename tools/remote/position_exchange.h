@@ -4,6 +4,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/udp.hpp>
+#include <span>
 #include <thread>
 
 #include "tools/bots/workload.h"

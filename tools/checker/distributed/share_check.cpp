@@ -63,6 +63,7 @@ void send_clients(History& history, std::size_t shard_count, const Mailbox& mail
                              {},
                              list_viewed_objects(history.clients, runner)};
   std::vector<std::vector<std::string>> view_logs;
+  view_logs.reserve(history.clients.size());
   for (ClientHistory& client : history.clients) view_logs.push_back(std::move(client.view_chunks));
   runner.run_stage("inputs", shard_count, [&](std::size_t index, SampleSet&) {
     const auto shard = static_cast<ShardId>(index);

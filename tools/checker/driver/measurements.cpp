@@ -1,5 +1,7 @@
 #include "tools/checker/driver/measurements.h"
 
+#include <ranges>
+
 #include "tools/checker/driver/criteria.h"
 #include "tools/checker/driver/lag_rule.h"
 
