@@ -129,3 +129,8 @@ The leader sent the gateways 28,100 feed updates per second, and got 9,700 input
 target requests. **The gateways are the tail:** the last one finishes 26 ms after the median one. Two of the plaza's, with 73 and 83 MB/s, were last
 in 38% of the slots, and two with 22 and 28% steal in 37%. Before them, the leader needs 12 ms after the last node's step, nearly all of it in apply, whose
 profile is flat: no function has over 4% of that thread.
+
+## Requests sent once, and one mirror per gateway
+
+**Question.** What do the changes to the leader and its requests (07e202c4), and then one mirror per gateway (17826b29), gain at 10,000 players, and
+what limits the city next? The series is 07e202c4 on one shard, and 17826b29 on one and on four, with seeds 9203 to 9205, on new machines of the same sizes.
