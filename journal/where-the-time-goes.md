@@ -134,3 +134,29 @@ profile is flat: no function has over 4% of that thread.
 
 **Question.** What do the changes to the leader and its requests (07e202c4), and then one mirror per gateway (17826b29), gain at 10,000 players, and
 what limits the city next? The series is 07e202c4 on one shard, and 17826b29 on one and on four, with seeds 9203 to 9205, on new machines of the same sizes.
+
+**Both were slower than 0.6.0 on these machines, apart from the logins.** After the second run, the run on four shards was replaced by 0.6.0 as a control, and 91a09e57
+followed with four workers instead of the default of eight. All four runs fail, and none lost a transaction. These machines had more steal than the first ones, and it varied, above all on the leader.
+
+| In the order of the runs | 07e202c4 | 17826b29, 8 workers | 0.6.0 | 91a09e57, 4 workers |
+|---|---|---|---|---|
+| Seed | 9203 | 9204 | 9205 | 9206 |
+| Steal: leader; gateways | 15%; 18% | 22%; 19% | 3%; 21% | 16%; 15% |
+| Observer p99 of the worst class; the moves' median, ms | 411; 122 | 552; 123 | 165; 93 | 415; 104 |
+| Login p99, s | 6.6 | 10.4 | 8.9 | **3.3** |
+| View completeness; lowest clock rate | 0.958; 0.977 | 0.938; 0.983 | 0.9957; 0.992 | 0.983; 0.993 |
+| Longest stall, ms; switches during the load | 867; 3,406 | 1,723; 1,780 | 631; 3,372 | 1,793; 3,674 |
+| Bots' lag p99, ms | 21.7 | 15.4 | 7.5 | 3.9 |
+| `commit`: median; p99, ms | 28; 62 | 21; 100 | 10; 23 | 15; 39 |
+| `frame_wait`: median; p99, ms | 11; 46 | 20; 180 | 12; 26 | 18; 70 |
+| An action to its node: median; p99, ms | 22; 70 | 27; 245 | 18; 55 | 20; 169 |
+| The leader has finished the median slot, ms | 52 | 39 | 22 | 30 |
+| Half, 90% and all gateways have, ms | 67, 98, 117 | 66, 106, 132 | 42, 61, 72 | 51, 78, 94 |
+| Gateways' cores: user; kernel; waiting for a CPU | 18.4; 6.4; 6.5 | 22.7; 6.9; 18.5 | 15.5; 5.5; 7.4 | 19.8; 5.1; 4.5 |
+| Their busiest thread; idle share | 0.80; 38% | 0.76; 34% | 0.65; 40% | 0.89; 42% |
+| Their packets per second | 426,000 | 414,000 | 338,000 | 356,000 |
+| The leader's apply thread; packets per second | 0.70; 20,100 | 0.71; 11,200 | 0.68; 23,400 | 0.71; 12,500 |
+
+One mirror halves the leader's packets, but **its thread became the limit**. A gateway of dispersed players mirrors tens of thousands of moving NPCs, which 0.6.0 had divided among three or four
+threads. That thread took 0.55 to 0.89 core: 21% of it in `TileTable::record_steps`, 12% in `locate_rows`, and 24% in copies for the published versions. Inputs pass it too, so they waited.
+Eight workers on eight vCPUs also waited for each other and for the tunnel. Late commits cause rounds for late steps, which probably explains the first run's 26% more packets.
