@@ -302,7 +302,7 @@ TEST(ReplicaHandshakeTest, OtherProtocolVersionIsRefusedWithBothVersions) {
 
   wait_until("the replica closes the connection", [&] { return connection.is_closed(); });
   EXPECT_THAT(net::read_file(city.directory.get_log_file("replica-0")),
-              testing::HasSubstr("it has protocol version 99, not 5"));
+              testing::HasSubstr("it has protocol version 99, not 6"));
 }
 
 TEST(PromiseTest, P4CheckpointAndRaftMessageNeedAReplicaCredential) {
