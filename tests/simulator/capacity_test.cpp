@@ -210,7 +210,11 @@ TEST_P(CapacityTest, PlayerWithinItsFairShareIsNotRefused) {
           << "round " << round;
     }
   }
-  EXPECT_EQ(city_.players[1].get_process().find_result(150), proto::RESULT_RATE_LIMITED);
+  // The player's share of the node serves some of its actions.
+  const auto is_refused = [&](std::uint64_t sequence) {
+    return city_.players[1].get_process().find_result(sequence) == proto::RESULT_RATE_LIMITED;
+  };
+  EXPECT_GT(std::ranges::count_if(std::views::iota(131, 151), is_refused), 10);
   EXPECT_EQ(count_refusals_above_floor(), 0);
 }
 
