@@ -6,11 +6,13 @@ namespace {
 const CityOptions grid_options{
     .node_count = 1, .gateway_count = 3, .are_gateways_advertised = true};
 
-std::vector<ObjectId> add_character_grid(WorldBuilder& builder) {
+std::vector<ObjectId> add_character_grid(WorldBuilder& builder, int characters_per_point = 1) {
   std::vector<ObjectId> characters;
   for (int x_m = 128; x_m < 2'800; x_m += 256) {
-    for (int y_m = 128; y_m < 2'800; y_m += 256)
-      characters.push_back(builder.add_character(make_pose(x_m, y_m), 0));
+    for (int y_m = 128; y_m < 2'800; y_m += 256) {
+      for (int count = 0; count < characters_per_point; ++count)
+        characters.push_back(builder.add_character(make_pose(x_m, y_m), 0));
+    }
   }
   return characters;
 }
@@ -20,7 +22,8 @@ using MassLoginTest = testing::TestWithParam<int>;
 
 TEST_P(MassLoginTest, PlayersOfAColdStartLogInAtTheirFinalGateways) {
   WorldBuilder builder(/*side_m=*/3'000);
-  const std::vector<ObjectId> characters = add_character_grid(builder);
+  // Only a gateway with over 32 logins waits for the directory, and clients choose at random.
+  const std::vector<ObjectId> characters = add_character_grid(builder, /*characters_per_point=*/2);
   ScriptedCity city(/*seed=*/1, builder.get_world(), {}, grid_options);
   city.cluster.run_for(GetParam() * 1s);
 
@@ -37,7 +40,7 @@ TEST_P(MassLoginTest, PlayersOfAColdStartLogInAtTheirFinalGateways) {
                                        &bench::ConnectionEvent::type);
   }
   EXPECT_EQ(switch_count, 0);
-  for (const auto& [address, count] : session_counts) EXPECT_NEAR(count, 40, 2) << address;
+  for (const auto& [address, count] : session_counts) EXPECT_NEAR(count, 80, 4) << address;
 }
 
 INSTANTIATE_TEST_SUITE_P(Delays, MassLoginTest, testing::Values(0, 3));
