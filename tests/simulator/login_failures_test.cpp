@@ -143,5 +143,35 @@ TEST(LoginFailuresTest, RefusalOfAGiftAcrossABorderFollowsTheLogoutOfItsTarget) 
   EXPECT_THAT(results, testing::ElementsAre(proto::RESULT_OK, proto::RESULT_UNKNOWN_TARGET));
 }
 
+// The gateway asks shard 0 for the character, and the reply must not precede the districts.
+TEST(LoginFailuresTest, GatewayWithoutADefinitionSurvivesACancelledLogin) {
+  WorldBuilder builder(1'024);
+  const ObjectId character = builder.add_character(make_pose(100, 100), 0);
+  proto::CreateWorld world = builder.get_world();
+  define_districts(*world.mutable_definition(), 2);
+  assign_first_shards(world);
+  ScriptedCity city(/*seed=*/1, world, {},
+                    CityOptions{.node_count = 2, .gateway_count = 1, .are_nodes_pinned = true});
+  SimulatedHost& gateway = *city.gateways.front();
+  gateway.kill();
+  for (const SimulatedCity::Replica& replica : city.replicas) {
+    city.cluster.get_network().block(*replica.host, gateway);
+    replica.host->stage_delay = {20ms, 20ms};
+  }
+  gateway.restart();
+  const SimulatedCity::Player& player = city.add_player(character);
+  city.cluster.run_for(100ms);
+  city.run_command(player, &SimulatedPlayer::log_out);
+  city.cluster.run_for(500ms);
+
+  city.cluster.get_network().heal();
+  city.cluster.run_for(3s);
+
+  ASSERT_EQ(gateway.get_failure(), "");
+  city.run_command(player, &SimulatedPlayer::log_in);
+  city.wait_until("the next login", [&] { return player.get_process().is_active(); });
+  EXPECT_EQ(gateway.get_failure(), "");
+}
+
 }  // namespace
 }  // namespace nimbara

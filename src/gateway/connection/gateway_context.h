@@ -39,7 +39,7 @@ struct GatewayContext {
   InstalledDefinition definition;
   LoadState load{environment, feeds.links, options.advertised_address};
   AccountRequestSender accounts{environment, feeds.links, options.worker_count};
-  PendingLogouts logouts{environment, feeds.links, feeds.world, accounts};
+  PendingLogouts logouts{environment, feeds.links, feeds.world, definition, accounts};
   HashMap<std::uint64_t, Redundancy*> redundancy_offers;  // By key.
 };
 

@@ -16,9 +16,11 @@ constexpr std::uint64_t lookup_requester_bit = std::uint64_t{1} << 63U;
 }  // namespace
 
 PendingLogouts::PendingLogouts(Environment& environment, LinkProxy& links, WorldProxy& world,
+                               const InstalledDefinition& definition,
                                AccountRequestSender& accounts)
     : links_(links),
       world_(world),
+      definition_(definition),
       accounts_(accounts),
       tracker_(logout_policy, environment.draw_random_number()) {}
 
@@ -73,7 +75,8 @@ bool PendingLogouts::advance_lookup(std::uint64_t requester, Lookup& lookup, Ins
     accounts_.remove_request(requester);
     return false;
   }
-  if (lookup.character == ObjectId{}) {
+  // Before the definition, the only link may be another shard's, and a topic gets no route.
+  if (lookup.character == ObjectId{} && definition_.is_installed()) {
     proto::AccountRequest request;
     request.set_account(lookup.account);
     request.mutable_listing();

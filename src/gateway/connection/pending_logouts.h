@@ -5,6 +5,7 @@
 #include <map>
 
 #include "gateway/connection/account_request_sender.h"
+#include "gateway/connection/installed_definition.h"
 #include "gateway/proxy/world_proxy.h"
 #include "gateway/view/subscriptions.h"
 
@@ -16,7 +17,7 @@ class PendingLogouts {
   using NonceFunction = std::function<std::uint64_t(const Object& character)>;
 
   PendingLogouts(Environment& environment, LinkProxy& links, WorldProxy& world,
-                 AccountRequestSender& accounts);
+                 const InstalledDefinition& definition, AccountRequestSender& accounts);
 
   void add_logout(ObjectId character, std::uint64_t login_epoch, Instant now);
   // Sends the cancellation of the login with `nonce`, which has yet to apply to
@@ -63,6 +64,7 @@ class PendingLogouts {
 
   LinkProxy& links_;
   WorldProxy& world_;
+  const InstalledDefinition& definition_;
   AccountRequestSender& accounts_;
   std::map<Key, Logout> logouts_;
   RequestTracker<Key> tracker_;              // The logouts whose characters are in the mirror.
