@@ -26,10 +26,11 @@ UserMigrator::UserMigrator(const Authority& authority, UserDirectory& users, Ins
     : authority_(authority),
       users_(users),
       recovery_count_(count_recoveries(authority.get_metadata().transfers)) {
-  if (ShardId{authority.get_metadata().definition->shard()} == directory_shard &&
-      recovery_count_ > 0) {
-    slice_time_ = now + start_delay;
-  }
+  const proto::WorldDefinition& definition = *authority.get_metadata().definition;
+  if (ShardId{definition.shard()} != directory_shard) return;
+  detect_import(now);
+  if (rowless_count_ > 0 || recovery_count_ > 0)
+    slice_time_ = get_shard_count(definition) == 1 ? now : now + start_delay;
 }
 
 void UserMigrator::detect_import(Instant now) {
