@@ -28,7 +28,9 @@ TEST_F(ReferenceCountTest, DISABLED_MatchesSimulatedRun) {
         history.moves, [&](const MoveInput& move) { return move.scheduled_time >= start_time; });
   }
   for (const CompletedAction& entry : actions_) {
-    if (entry.input.scheduled_time < start_time || entry.action.has_offer_trade()) continue;
+    if (entry.input.scheduled_time < start_time || entry.action.has_offer_trade() ||
+        is_privileged(entry.action))
+      continue;
     ++counts[entry.action.has_accept_trade()
                  ? "trade"
                  : std::string(get_action_name(entry.action.type_case()))];

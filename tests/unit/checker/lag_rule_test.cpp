@@ -82,6 +82,8 @@ TEST_F(LagRuleTest, RequiresReferenceCountsAndObserverSamples) {
   EXPECT_THAT(list_failures(), ElementsAre("input_count"));
   counts = {{"move", 320}, {"trade", 1}};
   EXPECT_THAT(list_failures(), ElementsAre("observer_sample_count_all_samples"));
+  counts = {{"move", 320}, {"trade", 0}};
+  EXPECT_THAT(list_failures(), IsEmpty());
 }
 
 TEST_F(LagRuleTest, AddsClockErrorToObserverLatency) {

@@ -25,6 +25,7 @@ void add_condition(Report& report, const MetricValues& values, CriterionResult c
 // A class that is frequent enough to be measured fails if the reference lacks it.
 void add_class_conditions(const PassConditions& conditions, Report& report) {
   for (const auto& [name, count] : conditions.reference_counts) {
+    if (count == 0) continue;
     const auto entry = report.action_classes.find(name);
     const MetricValues values =
         entry == report.action_classes.end() ? MetricValues{} : entry->second;
