@@ -66,6 +66,8 @@ As before, a final read that times out is not compared. Percentiles now come fro
 |---|---|---|
 | 1,000 players, 4 shards, 3 shares, 30 s, overloaded; recorded by 0.6.0 | 0.6.0's checker | Equal promises, violation counts and coverage. Of 153 figures, 138 are equal and 15 percentiles differ by under 0.015%. |
 | 300 players, 590,000 objects, 4 shards, 15 s | The same | Equal promises. Only percentiles differ, and the stage times, which no longer include the logins. |
+| 10,000 players on separate machines, 1 shard, 25 shares, 40 s | The same | Equal promises. Of 152 figures, the percentiles differ by under 0.015%, and the stage times as above. |
+| `district_smoke`, `script_smoke` and `level_combat_districts`, with a killed node and gateway | One process | Equal promises and figures |
 | Every unit test of a timed check, with its planted violation | One process | Equal counts and figures |
 | 144 random simulator runs with 2 or 4 shards | One process | Equal counts and figures |
 
@@ -75,7 +77,7 @@ crashed the replay, in one process too, with an item whose holder was absent.
 
 ## Cost
 
-All machines were processes on 4 to 7 shared cores of one busy VM, and each figure is one run. The largest part is listed.
+In the first three runs all machines were processes on 4 to 7 shared cores of one busy VM. Each figure is one run, and the largest part is listed.
 
 | Run | Part | CPU, s | Peak, MiB | Sent; received, MB |
 |---|---|---|---|---|
@@ -85,16 +87,21 @@ All machines were processes on 4 to 7 shared cores of one busy VM, and each figu
 | | 0.6.0, all in one process | 49 | 3,040 | 427 gathered |
 | 600 players, 1,770,000 objects, 6 shards, 60 s | Shard | 79 | 4,467 | 7.6; 20.5 |
 | | Share of 200 | 3 | 963 | 23.0; 1.2 |
+| 10,000 players on separate machines, 1 shard, 40 s after 35 s of logins | Shard | 336 | 9,301 | 483; 646 |
+| | Shares of 400, the first and the fourth | 11, 26 | 1,334, 1,136 | 32; 19 and 26; 20 |
 
 In the first run the parts sent each other about 45 kB per player, against 123 kB of histories. The dumps add two thirds of their
-size, which was 77 MB each in the last run.
+size, which was 77 MB each in the third run.
 
-That run had the world of 30,000 players with a fiftieth of them, and its starved servers saved 24M of 32M changes per second. From the
+The third run had the world of 30,000 players with a fiftieth of them, and its starved servers saved 24M of 32M changes per second. From the
 script's start, the servers ran after 8 s, the bots were ready after 20 s, and the verdict came after 185 s, of which the check had 94 s
 on 7 cores for all parts. The archive had 31 kB.
 
-**The goal of 8 minutes for 30,000 players is an estimate.** The first run suggests under 10 ms of CPU and 1 MB per client and minute in
-a shard's part, so 7,500 clients would add at most 75 CPU seconds and 8 GiB. No run with that many clients was checked here.
+The run of 10,000 took 261 s from the start to the verdict, with `--gather`. The check had 167 s of them: about 35 for the dumps, 83 for the
+replay and 32 for the shard's audits. Per player, the shard's part moved 113 kB, and the clients added 0.6 MB to its memory.
+
+**The goal of 8 minutes for 30,000 players is an estimate.** A part of six shards has at most three quarters of that run's players and half
+of its movement, plus the third run's cost of the outlines. That suggests 5 to 6 minutes with 90 s of logins, and 10 GiB. No such run was checked.
 
 ## The bots' lag
 
@@ -104,7 +111,9 @@ The limit of 2 ms voided every run on shared machines. A lagging run now counts 
   invalid run, so only the two new fractions count them.
 - An action without a possible target counts as unsent, as the rule says. With 1,000 players on 3 shares that was 431 of 605,000 inputs,
   and 267 once the shares exchanged positions: 0.04%, of the 0.1% that is allowed.
-- No shared machine runs 10,000 bots without lag, so `ReferenceCountTest` derives the reference counts in the simulator.
+- No shared machine runs 10,000 bots without lag, so `ReferenceCountTest` derives the reference counts in the simulator. That took
+  20 minutes for `one_shard_10x`. No real run has been compared with them at equal length. The classes replace each other when one is
+  impossible, so they depend on the servers too: three runs of 40 s had 4,611 to 6,128 door toggles.
 
 ## Partners on other machines
 
