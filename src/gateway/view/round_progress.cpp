@@ -1,5 +1,6 @@
 #include "gateway/view/round_progress.h"
 
+#include "protocol/codec/conversions.h"
 #include "protocol/codec/partition_map.h"
 
 namespace nimbara::gateway {
