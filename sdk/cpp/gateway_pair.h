@@ -45,7 +45,7 @@ class GatewayPair {
   void set_poll_interval(Duration interval) { policy_.set_poll_interval(interval); }
   // Call it once for each welcome.
   [[nodiscard]] SwitchCause take_switch_cause() {
-    return std::exchange(switch_cause_, SwitchCause::thread);
+    return std::exchange(switch_cause_, SwitchCause::closed);
   }
 
   [[nodiscard]] std::uint64_t get_login_epoch() const { return proof_ ? proof_->login_epoch() : 0; }
@@ -127,7 +127,7 @@ class GatewayPair {
   Instant candidate_time_;                  // The time of the next search for a better standby.
   std::optional<Instant> next_trial_time_;  // Set during a stall.
   std::optional<Instant> trial_end_time_;   // Set if the latest candidate is a trial candidate.
-  SwitchCause switch_cause_ = SwitchCause::thread;  // The cause of the next welcome.
+  SwitchCause switch_cause_ = SwitchCause::closed;  // The cause of the next welcome.
   std::string faulty_address_;  // The gateway that the client last left for a fault.
   RedialSchedule redials_;
   std::uint32_t login_id_ = static_cast<std::uint32_t>(environment_.draw_random_number());

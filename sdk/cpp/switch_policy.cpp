@@ -83,8 +83,7 @@ Duration choose_switch_delay(const GatewayConnection& active, const GatewayConne
 }  // namespace
 
 const char* get_cause_name(SwitchCause cause) {
-  constexpr std::array names{"thread", "closed",   "silence",      "slow",
-                             "advice", "recovery", "session_count"};
+  constexpr std::array names{"closed", "silence", "slow", "advice", "recovery", "session_count"};
   return names.at(static_cast<std::size_t>(cause));
 }
 

@@ -10,7 +10,6 @@
 namespace nimbara::sdk {
 
 enum class SwitchCause : std::uint8_t {
-  thread,         // The gateway moved the connection to another of its threads.
   closed,         // The active connection ended.
   silence,        // The gateway or its link to the log timed out.
   slow,           // The standby has a lower delay.

@@ -117,7 +117,7 @@ export class GatewayPair implements SocketListener {
   #shard = 0; // The shard of the character, according to the active gateway.
   #acceptsRedirect = true;
   #isRedirected = false;
-  #switchCause: SwitchCause = "thread"; // The cause of the next welcome.
+  #switchCause: SwitchCause = "closed"; // The cause of the next welcome.
   #faultyAddress?: string; // The gateway that the client last left for a fault.
   #timer?: ReturnType<typeof setTimeout>;
   #timerTime = Infinity;
@@ -157,7 +157,7 @@ export class GatewayPair implements SocketListener {
   /** Call it once for each welcome. */
   takeSwitchCause(): SwitchCause {
     const cause = this.#switchCause;
-    this.#switchCause = "thread";
+    this.#switchCause = "closed";
     return cause;
   }
 

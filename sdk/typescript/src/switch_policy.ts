@@ -48,7 +48,7 @@ const MAX_MOVE_DELAY = 3000;
 const MIN_MOVE_INTERVAL = 5000;
 
 /** The `detail` of a "switched" event. docs/reference/protocol.md describes each value. */
-export type SwitchCause = "thread" | "closed" | "silence" | "slow" | "advice" | "recovery" | "session_count";
+export type SwitchCause = "closed" | "silence" | "slow" | "advice" | "recovery" | "session_count";
 
 interface StandbyState {
   isProbePending?: boolean;
