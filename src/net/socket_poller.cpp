@@ -31,10 +31,11 @@ int create_epoll_instance() {
 SocketPoller::SocketPoller(const Executor& executor, Duration batch_interval)
     : epoll_descriptor_(create_epoll_instance()),
       batch_interval_(batch_interval),
-      watcher_(executor),
+      watcher_(executor, create_epoll_instance()),
       batch_timer_(executor),
       events_(1),
       read_buffer_(read_byte_count) {
+  control_watcher(EPOLL_CTL_ADD, /*is_enabled=*/false);
   wait_for_events();
 }
 
@@ -42,7 +43,7 @@ SocketPoller::~SocketPoller() {
   for (std::size_t descriptor = 0; descriptor < sockets_.size(); ++descriptor) {
     if (sockets_[descriptor]) ::close(static_cast<int>(descriptor));
   }
-  if (!watcher_.is_open()) ::close(epoll_descriptor_);
+  ::close(epoll_descriptor_);
 }
 
 ErrorCode SocketPoller::add_socket(int descriptor, std::shared_ptr<PolledSocket> socket) {
@@ -110,9 +111,17 @@ ssize_t SocketPoller::read_with_timestamp(int descriptor, std::span<char> buffer
   return byte_count;
 }
 
+void SocketPoller::control_watcher(int operation, bool is_enabled) {
+  if (operation == EPOLL_CTL_MOD && is_watching_ == is_enabled) return;
+  is_watching_ = is_enabled;
+  epoll_event event{.events = is_enabled ? EPOLLIN : 0U};
+  if (::epoll_ctl(watcher_.native_handle(), operation, epoll_descriptor_, &event) != 0)
+    throw boost::system::system_error(get_errno_code(), "epoll_ctl");
+}
+
 // async_wait registers the descriptor again, so it completes at once if a socket is still ready.
 void SocketPoller::wait_for_events() {
-  if (!watcher_.is_open()) watcher_.assign(epoll_descriptor_);
+  control_watcher(EPOLL_CTL_MOD, /*is_enabled=*/true);
   watcher_.async_wait(asio::posix::descriptor_base::wait_read,
                       [this](const ErrorCode& error) { handle_wakeup(error); });
 }
@@ -122,7 +131,7 @@ void SocketPoller::handle_wakeup(const ErrorCode& error) {
   read_time_ = Instant::clock::now();
   if (!deliver_events() || batch_interval_ == Duration::zero()) return wait_for_events();
   // A descriptor that Asio holds wakes the thread even if no operation waits for it.
-  if (watcher_.is_open()) watcher_.release();
+  control_watcher(EPOLL_CTL_MOD, /*is_enabled=*/false);
   needs_scheduling_ = true;
 }
 

@@ -58,6 +58,7 @@ class SocketPoller {
  private:
   [[nodiscard]] bool watch_socket(int operation, int descriptor) const;
   [[nodiscard]] ssize_t read_with_timestamp(int descriptor, std::span<char> buffer);
+  void control_watcher(int operation, bool is_enabled);
   void wait_for_events();
   void handle_wakeup(const ErrorCode& error);
   // Returns whether any socket was ready.
@@ -72,7 +73,9 @@ class SocketPoller {
   bool is_timing_ = false;
   bool is_end_of_read_ = false;
   MessageArrival read_arrival_;  // The arrival of the last byte that read_socket returned.
-  // Holds epoll_descriptor_ except while batch_timer_ runs.
+  bool is_watching_ = false;  // watcher_ reports events, so batch_timer_ does not run.
+  // An epoll instance that has only epoll_descriptor_. Removing that from Asio's instance and adding
+  // it again would make the kernel check every socket for cycles, under a system-wide mutex.
   asio::posix::basic_stream_descriptor<Executor> watcher_;
   Timer batch_timer_;
   std::vector<std::shared_ptr<PolledSocket>> sockets_;  // By descriptor.

@@ -45,7 +45,7 @@ struct GatewayOptions {
   std::size_t worker_count = 1;
   // Each worker repeats some work in every round, so one more gets connections only above this
   // mean.
-  std::size_t min_worker_connection_count = 64;
+  std::size_t min_worker_connection_count = 128;
   // The replicas of further shards, for a start while the first one has no leader.
   std::vector<std::vector<std::string>> other_shards;
   // If present, returns the secret that replaces token_secret. Any thread calls it, and must not

@@ -5,6 +5,7 @@ namespace {
 
 // Only a congested client is this long without tile updates, and it then gets them at once.
 constexpr RoundNumber retained_round_count = 256;
+constexpr RoundNumber expiry_interval = 16;
 
 }  // namespace
 
@@ -20,20 +21,34 @@ void FormerLinkTable::record_removal(const Object& object, RoundNumber round) {
 }
 
 void FormerLinkTable::add_link(ObjectId first, ObjectId second, RoundNumber round) {
-  links_.emplace(expiry_queue_.emplace_back(first), FormerLink{second, round});
-  links_.emplace(expiry_queue_.emplace_back(second), FormerLink{first, round});
+  links_.push_back({first, second, round});
+  links_.push_back({second, first, round});
   latest_round_ = round;
 }
 
+bool FormerLinkTable::begin_round(RoundNumber round) {
+  const bool has_new_links = links_.size() > sorted_count_;
+  const auto new_links = links_.begin() + static_cast<std::ptrdiff_t>(sorted_count_);
+  for (auto link = new_links; link != links_.end(); ++link)
+    filter_.set(get_filter_index(link->object));
+  std::ranges::stable_sort(new_links, links_.end(), {}, &FormerLink::object);
+  std::ranges::inplace_merge(links_, new_links, {}, &FormerLink::object);
+  const bool has_expired_links = round % expiry_interval == 0 && erase_expired_links(round);
+  sorted_count_ = links_.size();
+  return has_new_links || has_expired_links;
+}
+
 bool FormerLinkTable::erase_expired_links(RoundNumber round) {
-  const std::size_t link_count = links_.size();
-  for (; !expiry_queue_.empty(); expiry_queue_.pop_front()) {
-    const auto oldest = links_.lower_bound(expiry_queue_.front());
-    if (oldest->second.round + retained_round_count > round) break;
-    latest_expired_round_ = oldest->second.round;
-    links_.erase(oldest);
-  }
-  return latest_round_ == round || links_.size() != link_count;
+  filter_.reset();
+  return 0 < std::erase_if(links_, [&](const FormerLink& link) {
+           const bool is_expired = link.round + retained_round_count <= round;
+           if (is_expired) {
+             latest_expired_round_ = std::max(latest_expired_round_, link.round);
+           } else {
+             filter_.set(get_filter_index(link.object));
+           }
+           return is_expired;
+         });
 }
 
 }  // namespace nimbara::gateway

@@ -2,17 +2,19 @@
 // one of its two objects needs the other too.
 #pragma once
 
-#include <boost/range/iterator_range.hpp>
-#include <deque>
-#include <map>
+#include <bitset>
+#include <span>
+#include <vector>
 
 #include "gateway/mirror/tile.h"
 
 namespace nimbara::gateway {
 
+// It is contiguous, because most versions of a large mirror copy it.
 class FormerLinkTable {
  public:
   struct FormerLink {
+    ObjectId object{};
     ObjectId partner{};
     RoundNumber round = 0;  // The first round without the link.
   };
@@ -21,25 +23,34 @@ class FormerLinkTable {
   void record_change(const Object& before, const Object& after, RoundNumber round);
   // Adds all links of an object that leaves the mirror. It or a partner may return without them.
   void record_removal(const Object& object, RoundNumber round);
-  // Returns whether the table has changed since the call for the previous round.
-  bool erase_expired_links(RoundNumber round);
+  // Erases the expired links, and prepares find_links. Returns whether the table has changed since
+  // the call for the previous round.
+  bool begin_round(RoundNumber round);
 
   [[nodiscard]] bool has_link_after(RoundNumber round) const { return latest_round_ > round; }
   // Returns whether find_links may lack a link that was lost after `round`.
   [[nodiscard]] bool has_expired_link_after(RoundNumber round) const {
     return latest_expired_round_ > round;
   }
-  [[nodiscard]] auto find_links(ObjectId id) const {
-    return boost::make_iterator_range(links_.equal_range(id));
+  // Oldest first.
+  [[nodiscard]] std::span<const FormerLink> find_links(ObjectId id) const {
+    if (!filter_[get_filter_index(id)]) return {};
+    return std::ranges::equal_range(links_, id, {}, &FormerLink::object);
   }
 
  private:
-  using LinkMap = std::multimap<ObjectId, FormerLink>;
+  static constexpr int filter_shift = 15;
 
+  [[nodiscard]] static std::size_t get_filter_index(ObjectId id) {
+    return to_number(id) * 0x9E37'79B9'7F4A'7C15U >> (64 - filter_shift);
+  }
   void add_link(ObjectId first, ObjectId second, RoundNumber round);
+  // Returns whether it has erased any.
+  bool erase_expired_links(RoundNumber round);
 
-  LinkMap links_;
-  std::deque<ObjectId> expiry_queue_;  // The keys of links_, in the order of their insertion.
+  std::vector<FormerLink> links_;  // The first sorted_count_ are ascending by object and round.
+  std::size_t sorted_count_ = 0;
+  std::bitset<std::size_t{1} << filter_shift> filter_;  // A Bloom filter of the sorted objects.
   RoundNumber latest_round_ = 0;
   RoundNumber latest_expired_round_ = 0;
 };

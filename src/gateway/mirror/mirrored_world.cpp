@@ -1,5 +1,8 @@
 #include "gateway/mirror/mirrored_world.h"
 
+#include "core/prefetch.h"
+#include "protocol/game.pb.h"
+
 namespace nimbara::gateway {
 
 void MirroredWorld::install_definition(const proto::WorldDefinition& definition) {
@@ -14,22 +17,47 @@ void MirroredWorld::install_definition(const proto::WorldDefinition& definition)
   }
 }
 
+void MirroredWorld::add_topic(const Topic& topic, std::optional<ShardId> likely_shard) {
+  mirror_.add_topic(topic, likely_shard);
+  if (topic.holder == ObjectId{} || holder_topic_counts_[topic.holder]++ > 0) return;
+  if (const Object* holder = get_store().find(topic.holder))
+    choose_step_copying(get_store().get_index(*holder));
+}
+
+void MirroredWorld::remove_topic(const Topic& topic) {
+  mirror_.remove_topic(topic);
+  if (topic.holder != ObjectId{} && --holder_topic_counts_[topic.holder] == 0)
+    holder_topic_counts_.erase(topic.holder);
+}
+
 bool MirroredWorld::apply_update(ShardFeed& feed, const proto::FeedUpdate& update) {
   update_slot_ = Slot{update.batch().slot()};
   update_tick_ = Tick{update.batch().tick()};
   update_partition_ = PartitionId{update.batch().partition()};
   incremental_shard_ = update.is_reset() ? std::nullopt : std::optional(feed.shard);
-  return mirror_.apply_update(feed, update);
+  const bool is_applied = mirror_.apply_update(feed, update);
+  tiles_.flush_steps();
+  return is_applied;
 }
 
 std::shared_ptr<const WorldVersion> MirroredWorld::make_version(bool ends_period) {
   tiles_.begin_round();
   changes_.has_groups = groups_.rebuild_groups(get_store());
-  changes_.has_former_links = former_links_.erase_expired_links(tiles_.get_round_number());
+  changes_.has_former_links = former_links_.begin_round(tiles_.get_round_number());
   changes_.has_doors = doors_.refresh_coupled_doors(get_store());
+  for (GroupTable::GroupNumber number = 0; number < groups_.get_number_limit(); ++number) {
+    for (const ObjectIndex index : groups_.get_group(number).indexes)
+      changes_.moved_objects.insert_index(index);
+  }
+  std::vector<ObjectIndex> departed_roots = mirror_.get_locator().list_departed_roots();
+  std::erase_if(departed_roots, [&](ObjectIndex index) {
+    return tiles_.get_placement(index).tile == absent_tile_index;
+  });
+  for (const ObjectIndex index : departed_roots) changes_.moved_objects.insert_index(index);
   std::shared_ptr<const WorldVersion> version = versions_.make_version(
       std::exchange(changes_, {}), [&](const WorldChanges& changes, WorldVersion& buffer) {
         copy_changes(changes, buffer);
+        buffer.departed_roots = std::move(departed_roots);
         buffer.is_period_ended = ends_period;
       });
   if (ends_period) tiles_.end_period();
@@ -43,35 +71,63 @@ void MirroredWorld::copy_changes(const WorldChanges& changes, WorldVersion& vers
   version.store.copy_changes(get_store(), changes);
   version.origins = mirror_.get_merged_store();
   version.records.resize(histories_.size());
+  version.last_partitions.resize(histories_.size());
   changes.changed_objects.visit_indexes([&](ObjectIndex index) {
     version.records[index] = {histories_[index], tiles_.get_placement(index),
-                              field_filter_.get_filtered_data(get_store().get_element(index))};
+                              field_filter_.get_filtered_data(get_store().get_element(index)), objects_with_steps_.contains(index)};
+    version.last_partitions[index] = last_partitions_[index];
   });
-  version.last_partitions = last_partitions_;
-  version.tiles.resize(tiles_.get_tiles().size());
-  changes.tiles.visit_indexes([&](TileIndex index) {
-    const TileContent& source = tiles_.get_tiles()[index];
-    TileContent& tile = version.tiles[index];
-    // Most changes are steps, which spare the atomic counter of the list.
-    if (tile.member_list != source.member_list) return void(tile = source);
-    tile.states = source.states;
-    tile.change_round = source.change_round;
-  });
+  changes.moved_objects.visit_indexes(
+      [&](ObjectIndex index) { version.last_partitions[index] = last_partitions_[index]; });
+  copy_tiles(changes.tiles, version.tiles);
   if (changes.has_tile_directory) version.tile_directory = tiles_.get_directory();
   version.new_tiles = tiles_.get_new_tiles();
   if (changes.has_groups) version.groups = groups_;
+  version.divided_links = collect_divided_links(get_store(), version.origins, groups_);
   if (changes.has_former_links) version.former_links = former_links_;
   if (changes.has_doors) version.doors = doors_;
-  version.departed_roots = mirror_.get_locator().list_departed_roots();
-  std::erase_if(version.departed_roots, [&](ObjectIndex index) {
-    return tiles_.get_placement(index).tile == absent_tile_index;
-  });
   version.nonexistent_ids = mirror_.get_locator().list_nonexistent_holders();
+}
+
+void MirroredWorld::copy_tiles(const IndexSet& indexes, std::vector<TileContent>& tiles) const {
+  constexpr std::size_t prefetch_distance = 4;
+  const std::span<const TileContent> sources = tiles_.get_tiles();
+  tiles.resize(sources.size());
+  std::vector<TileIndex> list;
+  indexes.visit_indexes([&](TileIndex index) { list.push_back(index); });
+  for (std::size_t position = 0; position < list.size(); ++position) {
+    if (position + prefetch_distance < list.size()) {
+      prefetch_range(sources[list[position + prefetch_distance]].states);
+      prefetch_range(tiles[list[position + prefetch_distance]].states);
+    }
+    const TileContent& source = sources[list[position]];
+    TileContent& tile = tiles[list[position]];
+    // Most changes are steps, which spare the atomic counter of the list.
+    if (tile.member_list == source.member_list) {
+      tile.states = source.states;
+      tile.change_round = source.change_round;
+    } else {
+      tile = source;
+    }
+  }
+}
+
+// Most steps are those of pedestrians, whose pose no rule of a worker reads.
+void MirroredWorld::choose_step_copying(ObjectIndex index) {
+  const Object& object = get_store().get_element(index);
+  changes_.changed_objects.insert_index(index);
+  if (object.data->kind() != proto::KIND_NPC_PEDESTRIAN ||
+      holder_topic_counts_.contains(object.id)) {
+    objects_with_steps_.insert_index(index);
+  } else {
+    objects_with_steps_.erase_index(index);
+  }
 }
 
 void MirroredWorld::handle_movement(std::span<const ObjectIndex> indexes) {
   tiles_.record_steps(indexes, update_slot_);
   for (const ObjectIndex index : indexes) {
+    if (!objects_with_steps_.contains(index)) continue;
     last_partitions_[index] = update_partition_;
     changes_.moved_objects.insert_index(index);
   }
@@ -84,6 +140,7 @@ void MirroredWorld::handle_upsert(ObjectIndex index, const Object* before) {
   }
   const Object& object = get_store().get_elements()[index];
   tiles_.record_change(index);
+  choose_step_copying(index);
   if (before == nullptr || !std::ranges::equal(before->data->links(), object.data->links())) {
     groups_.invalidate_object(get_store(), index);
     if (before != nullptr)

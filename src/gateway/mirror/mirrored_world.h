@@ -17,6 +17,9 @@ class MirroredWorld final : private MirrorObserver {
       : mirror_(links, *this), tiles_(mirror_.get_store(), field_filter_, changes_) {}
 
   void install_definition(const proto::WorldDefinition& definition);
+  // As in CityMirror.
+  void add_topic(const Topic& topic, std::optional<ShardId> likely_shard);
+  void remove_topic(const Topic& topic);
   // Returns false if the update is ignored.
   bool apply_update(ShardFeed& feed, const proto::FeedUpdate& update);
   // Returns an immutable copy. With `ends_period`, later changes belong to the next period.
@@ -31,7 +34,9 @@ class MirroredWorld final : private MirrorObserver {
   void handle_upsert(ObjectIndex index, const Object* before) override;
   void handle_removal(ObjectIndex index) override;
   void mark_holder_changed(ObjectId holder);
+  void choose_step_copying(ObjectIndex index);
   void copy_changes(const WorldChanges& changes, WorldVersion& version) const;
+  void copy_tiles(const IndexSet& indexes, std::vector<TileContent>& tiles) const;
 
   CityMirror mirror_;
   WorldChanges changes_;  // Since the latest version.
@@ -41,6 +46,8 @@ class MirroredWorld final : private MirrorObserver {
   FormerLinkTable former_links_;
   DoorIndex doors_;
   VersionPool versions_;
+  HashMap<ObjectId, std::size_t> holder_topic_counts_;
+  IndexSet objects_with_steps_;  // As WorldVersion::Record::has_steps.
   // Both by ObjectIndex.
   std::vector<ObjectHistory> histories_;
   std::vector<PartitionId> last_partitions_;

@@ -1,6 +1,7 @@
 #include "gateway/mirror/tile_table.h"
 
 #include "core/planted_bugs.h"
+#include "core/prefetch.h"
 #include "protocol/game.pb.h"
 
 namespace nimbara::gateway {
@@ -8,6 +9,8 @@ namespace {
 
 // A tile whose crowd has left is compacted to this many elements per object, and one more block.
 constexpr std::size_t max_elements_per_object = 4;
+// A slice is too short for its cache misses to overlap. This many objects stay in the L2 cache.
+constexpr std::size_t max_deferred_step_count = 512;
 
 [[gnu::always_inline]] inline void copy_pose_fields(const Object& object, RowFields& state) {
   const Pose& pose = object.pose;
@@ -44,18 +47,26 @@ std::vector<TileMember>& edit_members(TileContent& tile) {
 }
 
 void TileTable::record_steps(std::span<const ObjectIndex> indexes, Slot slot) {
-  // Each pass loads through the indexes that the previous one has prefetched.
   for (const ObjectIndex index : indexes) __builtin_prefetch(&placements_[index]);
-  for (const ObjectIndex index : indexes) {
-    if (const TileIndex tile = get_placement(index).tile; tile != absent_tile_index)
-      __builtin_prefetch(&tiles_[tile]);
-  }
-  for (const ObjectIndex index : indexes) {
-    const auto [tile, element] = get_placement(index);
-    if (tile != absent_tile_index) __builtin_prefetch(&tiles_[tile].states[element].back(), 1);
-  }
+  stepped_indexes_.insert(stepped_indexes_.end(), indexes.begin(), indexes.end());
+  step_slot_ = slot;
+  if (stepped_indexes_.size() >= max_deferred_step_count) flush_steps();
+}
+
+void TileTable::flush_steps() {
+  constexpr std::size_t prefetch_distance = 16;
+  const std::span<const ObjectIndex> indexes = stepped_indexes_;
   const std::span<const Object> objects = store_.get_elements();
   for (const ObjectIndex index : indexes) {
+    if (const TileIndex tile = get_placement(index).tile; tile != absent_tile_index)
+      __builtin_prefetch(&tiles_[tile].states);
+  }
+  for (std::size_t position = 0; position < indexes.size(); ++position) {
+    if (position + prefetch_distance < indexes.size()) {
+      const auto [tile, element] = get_placement(indexes[position + prefetch_distance]);
+      if (tile != absent_tile_index) prefetch_range(tiles_[tile].states[element]);
+    }
+    const ObjectIndex index = indexes[position];
     const auto [tile_index, element] = get_placement(index);
     if (tile_index == absent_tile_index) continue;
     TileContent& tile = edit_tile(tile_index);
@@ -70,8 +81,9 @@ void TileTable::record_steps(std::span<const ObjectIndex> indexes, Slot slot) {
     ElementState& state = tile.states[element];
     copy_pose_fields(object, state);
     state.record_change(period_);
-    state.record_step(slot);
+    state.record_step(step_slot_);
   }
+  stepped_indexes_.clear();
 }
 
 void TileTable::record_moves(std::span<const ObjectIndex> indexes) {

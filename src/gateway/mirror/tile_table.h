@@ -13,7 +13,9 @@ class TileTable {
   TileTable(const ObjectStore& store, const FieldFilter& field_filter, WorldChanges& changes)
       : store_(store), field_filter_(field_filter), changes_(changes) {}
 
+  // It may defer the work until flush_steps, which must precede another `slot` and begin_round.
   void record_steps(std::span<const ObjectIndex> indexes, Slot slot);
+  void flush_steps();
   // Call it after record_steps, for the objects whose steps have applied a move.
   void record_moves(std::span<const ObjectIndex> indexes);
   // For any other change of an object, or of its filtered state.
@@ -65,6 +67,8 @@ class TileTable {
   std::vector<TileIndex> unused_indexes_;
   std::vector<PlacedObject> placements_;  // By ObjectIndex.
   std::vector<ObjectIndex> changed_indexes_;
+  std::vector<ObjectIndex> stepped_indexes_;  // Since flush_steps.
+  Slot step_slot_{};
   std::vector<NewTile> new_tiles_;
   RoundNumber round_number_ = 0;
   std::uint32_t period_ = 0;

@@ -15,6 +15,12 @@ class IndexSet {
       words_.resize(index / 64 + 1);
     words_[index / 64] |= std::uint64_t{1} << index % 64;
   }
+  void erase_index(std::uint32_t index) {
+    if (index / 64 < words_.size()) words_[index / 64] &= ~(std::uint64_t{1} << index % 64);
+  }
+  [[nodiscard]] bool contains(std::uint32_t index) const {
+    return index / 64 < words_.size() && (words_[index / 64] >> index % 64 & 1U) != 0;
+  }
   void insert_indexes(const IndexSet& other) {
     if (other.words_.size() > words_.size()) words_.resize(other.words_.size());
     for (std::size_t word = 0; word < other.words_.size(); ++word)

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "gateway/mirror/divided_links.h"
 #include "gateway/mirror/door_index.h"
 #include "gateway/mirror/former_link_table.h"
 #include "gateway/mirror/group_table.h"
@@ -30,6 +31,9 @@ struct WorldVersion {
     ObjectHistory history;
     TilePlacement placement;
     std::shared_ptr<const proto::ObjectData> client_data;  // As FieldFilter::get_filtered_data.
+    // False for an NPC pedestrian without a holder topic. Unless it is in a group or has departed,
+    // only its tile has its steps.
+    bool has_steps = false;
   };
 
   RoundNumber round_number = 0;
@@ -45,6 +49,7 @@ struct WorldVersion {
   TileDirectory tile_directory;
   std::vector<NewTile> new_tiles;  // Those of the last max_period_count periods, oldest first.
   GroupTable groups;
+  std::vector<DividedLink> divided_links;
   FormerLinkTable former_links;
   DoorIndex doors;
   std::vector<ObjectIndex> departed_roots;  // Visible, and without a source.

@@ -53,6 +53,10 @@ class WorldProxy {
   [[nodiscard]] const ObjectHistory& get_history(const Object& object) const {
     return version_->records[get_store().get_index(object)].history;
   }
+  // See WorldVersion::Record.
+  [[nodiscard]] bool has_steps(const Object& object) const {
+    return version_->records[get_store().get_index(object)].has_steps;
+  }
   // Returns the partition that has saved the root's latest change, or PartitionId{} if unknown.
   [[nodiscard]] PartitionId get_last_partition(const Object& root) const {
     return version_->last_partitions[get_store().get_index(root)];

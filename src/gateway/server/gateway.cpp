@@ -14,6 +14,7 @@ using namespace gateway;
 struct Gateway::Server {
   Server(Environment& environment, GatewayOptions options);
 
+  void handle_log_message(ShardFeed& feed, ConnectionId connection, std::string_view message);
   // Sends what the workers have asked for.
   void handle_batches(Instant now);
   void handle_batch(UpstreamBatch& batch, Instant now);
@@ -24,6 +25,7 @@ struct Gateway::Server {
   LogDispatcher log{context, publisher};
   GatewayReporter reporter{context};
   Instant timer_time;
+  Instant batch_time;  // Of the latest handle_batches.
   bool is_shutting_down = false;
   // Last, because the workers use the other members.
   WorkerPool workers{context, [this] {
@@ -39,7 +41,19 @@ Gateway::Server::Server(Environment& environment, GatewayOptions options)
   feed.monitor.delay_stability();
 }
 
+// The steps of a large mirror take tens of milliseconds between two polls.
+void Gateway::Server::handle_log_message(ShardFeed& feed, ConnectionId connection,
+                                         std::string_view message) {
+  constexpr Duration max_batch_delay = 1ms;
+  log.handle_message(feed, connection, message);
+  const Instant now = context.environment.get_time();
+  if (context.options.worker_count == 1 || now < batch_time + max_batch_delay) return;
+  handle_batches(now);
+  context.environment.flush_messages();
+}
+
 void Gateway::Server::handle_batches(Instant now) {
+  batch_time = now;
   for (auto& message : context.exchange.upstream.take_messages()) {
     if (auto* batch = std::get_if<UpstreamBatch>(&message)) {
       handle_batch(*batch, now);
@@ -127,7 +141,7 @@ void Gateway::handle_message(ConnectionId connection, std::string_view message) 
   ChunkFetcher& fetcher = server_->context.levels.get_fetcher(connection);
   if (fetcher.owns_connection(connection)) return fetcher.handle_message(message);
   if (ShardFeed* feed = server_->context.links.find_feed(connection))
-    return server_->log.handle_message(*feed, connection, message);
+    return server_->handle_log_message(*feed, connection, message);
   server_->workers.handle_message(connection, message);
 }
 

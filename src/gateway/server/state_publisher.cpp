@@ -23,7 +23,7 @@ StatePublisher::StatePublisher(MirrorContext& context) : context_(context) {
 
 // Another worker may have the topics already, and then no update follows.
 void StatePublisher::change_topics(const UpstreamBatch& batch) {
-  topics_[batch.worker_index].apply_changes(batch, context_.world.get_mirror());
+  topics_[batch.worker_index].apply_changes(batch, context_.world);
   is_state_changed_ |= !batch.added_topics.empty();
 }
 

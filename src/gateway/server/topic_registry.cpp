@@ -4,18 +4,18 @@
 
 namespace nimbara::gateway {
 
-void TopicRegistry::apply_changes(const UpstreamBatch& batch, CityMirror& mirror) {
+void TopicRegistry::apply_changes(const UpstreamBatch& batch, MirroredWorld& world) {
   for (const auto& [topic, likely_shard, number] : batch.added_topics) {
     const bool is_new = reports_.try_emplace(topic, TopicReport{topic, number}).second;
     NIMBARA_CHECK(is_new, "worker {} has added a topic twice", batch.worker_index);
     unsettled_topics_.insert(topic);
-    mirror.add_topic(topic, likely_shard);
+    world.add_topic(topic, likely_shard);
   }
   for (const Topic& topic : batch.removed_topics) {
     const bool is_known = reports_.erase(topic) == 1;
     NIMBARA_CHECK(is_known, "worker {} has removed a topic that it lacks", batch.worker_index);
     unsettled_topics_.erase(topic);
-    mirror.remove_topic(topic);
+    world.remove_topic(topic);
   }
 }
 

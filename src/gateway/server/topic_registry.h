@@ -5,13 +5,13 @@
 #include <set>
 
 #include "gateway/proxy/upstream_batch.h"
-#include "gateway/upstream/city_mirror.h"
+#include "gateway/mirror/mirrored_world.h"
 
 namespace nimbara::gateway {
 
 class TopicRegistry {
  public:
-  void apply_changes(const UpstreamBatch& batch, CityMirror& mirror);
+  void apply_changes(const UpstreamBatch& batch, MirroredWorld& world);
   // Returns the routes that the worker lacks. `rerouted_holders` are those of the whole mirror
   // since the previous call.
   [[nodiscard]] std::vector<TopicReport> take_reports(const CityMirror& mirror,

@@ -16,7 +16,7 @@ bool is_in_scope(const FrameScope& scope, ObjectIndex index) {
 
 // One of the two copies is outdated, whether or not the frame withholds them.
 bool has_divided_link(const FrameScope& scope) {
-  return std::ranges::any_of(scope.workspace.divided_links, [&](const DividedLink& link) {
+  return std::ranges::any_of(scope.workspace.world.get_version().divided_links, [&](const DividedLink& link) {
     return is_in_scope(scope, link.member);
   });
 }
@@ -95,12 +95,12 @@ FrameScope ClientView::make_scope(ViewWorkspace& workspace, const Object& viewer
   const GroupTable::GroupNumber number = world.get_groups().find_group_number(viewer_);
   if (number != GroupTable::no_group)
     scope.own_group = world.get_groups().get_group(number).indexes;
-  if (workspace.divided_links.empty()) return scope;
+  if (world.get_version().divided_links.empty()) return scope;
   const auto may_show_root = [&](ObjectIndex index) {
     return is_in_scope(scope, index) ||
            base_layer_.has_object(world.get_store().get_element(index).id);
   };
-  scope.withheld = select_withheld_objects(world, workspace.divided_links, viewer_, may_show_root);
+  scope.withheld = select_withheld_objects(world, world.get_version().divided_links, viewer_, may_show_root);
   return scope;
 }
 

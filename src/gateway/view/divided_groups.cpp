@@ -5,12 +5,10 @@
 namespace nimbara::gateway {
 namespace {
 
-// Two copies with different origins may still be shown together if `linked_root` has left the
-// group, and so has every common step.
 bool is_link_divided(const WorldProxy& world, const Object& member, const Object& linked_root) {
   return world.get_origins().get_origin_key(world.get_store().get_index(linked_root)) !=
              world.get_origins().get_origin_key(world.get_store().get_index(member)) &&
-         (!linked_root.data->links().empty() || linked_root.tick < member.tick);
+         !is_former_link(member, linked_root);
 }
 
 }  // namespace
@@ -45,27 +43,6 @@ MemberWait find_member_wait(const WorldProxy& world, const LinkProxy& links,
     }
   }
   return wait;
-}
-
-std::vector<DividedLink> collect_divided_links(const WorldProxy& world) {
-  const OriginTable& merged = world.get_origins();
-  const ObjectTable& store = world.get_store();
-  const GroupTable& groups = world.get_groups();
-  std::vector<DividedLink> links;
-  if (!merged.may_have_several_origins()) return links;
-  for (GroupTable::GroupNumber number = 0; number < groups.get_number_limit(); ++number) {
-    for (const ObjectIndex index : groups.get_group(number).indexes) {
-      const Object& member = store.get_element(index);
-      for (const std::uint64_t link : member.data->links()) {
-        const Object* other = store.find(ObjectId{link});
-        if (other == nullptr) continue;
-        const ObjectIndex other_index = store.get_index(*other);
-        if (merged.get_origin_key(other_index) != merged.get_origin_key(index))
-          links.push_back({index, other_index, !is_link_divided(world, member, *other)});
-      }
-    }
-  }
-  return links;
 }
 
 WithheldObjects select_withheld_objects(const WorldProxy& world, std::span<const DividedLink> links,

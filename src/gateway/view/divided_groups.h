@@ -20,15 +20,6 @@ enum class MemberWait : std::uint8_t {
 [[nodiscard]] MemberWait find_member_wait(const WorldProxy& world, const LinkProxy& links,
                                           const Object& character);
 
-struct DividedLink {
-  ObjectIndex member = 0;
-  ObjectIndex linked_root = 0;
-  // `linked_root` has left the group, and so has every common step. Both may be shown.
-  bool is_former = false;
-};
-
-[[nodiscard]] std::vector<DividedLink> collect_divided_links(const WorldProxy& world);
-
 // The objects of which a frame must show no state. They get no row and no record, and tile updates
 // leave them without a base, so that no viewpoint can make one enter. Both lists are ascending.
 struct WithheldObjects {

@@ -158,7 +158,7 @@ void NearWriter::add_former_partners(ObjectId id) {
   const FormerLinkTable& table = workspace_.world.get_former_links();
   const RoundNumber update_round = base_layer_.get_update_round();
   if (!table.has_link_after(update_round)) return;
-  for (const auto& [object, link] : table.find_links(id)) {
+  for (const FormerLinkTable::FormerLink& link : table.find_links(id)) {
     if (link.round > update_round && former_partner_set_.insert(link.partner).second)
       former_partners_.push_back(link.partner);
   }

@@ -12,17 +12,22 @@ const Object& Spectator::follow_target(const Object& character) {
     topic_.replace_topics(target_ == ObjectId{} ? std::vector<Topic>{}
                                                 : std::vector<Topic>{{.holder = target_}});
   }
-  const Object* target = target_ == ObjectId{} ? nullptr : world_.get_store().find(target_);
+  const Object* target = find_target();
   return target != nullptr && target->has_pose ? *target : character;
 }
 
 bool Spectator::is_awaiting_target() const {
-  return target_ != ObjectId{} && !world_.get_store().contains(target_);
+  return target_ != ObjectId{} && find_target() == nullptr;
 }
 
 bool Spectator::is_target_offline() const {
-  const Object* target = target_ == ObjectId{} ? nullptr : world_.get_store().find(target_);
+  const Object* target = find_target();
   return target != nullptr && !target->has_pose;
+}
+
+const Object* Spectator::find_target() const {
+  const Object* target = target_ == ObjectId{} ? nullptr : world_.get_store().find(target_);
+  return target != nullptr && world_.has_steps(*target) ? target : nullptr;
 }
 
 }  // namespace nimbara::gateway

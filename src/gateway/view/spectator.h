@@ -18,6 +18,9 @@ class Spectator {
   [[nodiscard]] bool is_target_offline() const;
 
  private:
+  // Returns null unless the mirror has its present pose.
+  [[nodiscard]] const Object* find_target() const;
+
   WorldProxy& world_;
   std::shared_ptr<const proto::ObjectData> source_;  // The source of target_.
   ObjectId target_{};

@@ -19,7 +19,6 @@ struct ViewWorkspace {
     encoder.begin_round(/*has_few_views=*/is_notice);
     if (round) near_selector.begin_round(round->slot, period, /*omits_early_steps=*/is_notice);
     postures.begin_round();
-    divided_links = collect_divided_links(world);
     group_frame_numbers.resize(world.get_groups().get_number_limit());
   }
 
@@ -28,7 +27,6 @@ struct ViewWorkspace {
   NearSelector near_selector;
   PostureTable postures{world};
   std::uint32_t period = 0;  // The period of the latest changes.
-  std::vector<DividedLink> divided_links;
 
   // The number of the frame that is being written.
   std::uint64_t frame_number = 0;
