@@ -196,9 +196,10 @@ void run_gateway(const GatewayArguments& arguments) {
   net::DownloadServer download_server(download_catalog, arguments.download_limits);
   const bool has_thread_count = arguments.thread_count > 0;
   // The main thread and the kernel's network processing need the other CPUs during a round.
-  const std::size_t worker_count =
-      has_thread_count ? arguments.thread_count
-                       : std::clamp<std::size_t>(net::count_usable_cpus() * 3 / 4, 1, max_default_worker_count);
+  const std::size_t worker_count = has_thread_count
+                                       ? arguments.thread_count
+                                       : std::clamp<std::size_t>((net::count_usable_cpus() + 1) / 2,
+                                                                 1, max_default_worker_count);
   run_process<Gateway>(
       Role::gateway, arguments.access, {},
       {.handshake_thread_count = std::min(worker_count, get_default_thread_count()),

@@ -103,7 +103,7 @@ void add_gateway_command(CLI::App& app) {
                   "The login service's public keys. Default: CREDENTIALS/token_keys.pem")
       ->check(CLI::ExistingFile);
   add_number_option(parser, "--threads", arguments.thread_count, 0, max_gateway_worker_count,
-                    "The threads that share the clients; 0 is one per CPU, up to 16");
+                    "The threads that share the clients; 0 is one per two CPUs, up to 16");
   add_number_option(parser, "--max-connections", limits.max_connection_count, 1, 1'000'000,
                     "Active, standby and unauthenticated together");
   add_number_option(parser, "--max-downloads", arguments.download_limits.max_download_count, 1,

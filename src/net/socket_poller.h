@@ -73,9 +73,9 @@ class SocketPoller {
   bool is_timing_ = false;
   bool is_end_of_read_ = false;
   MessageArrival read_arrival_;  // The arrival of the last byte that read_socket returned.
-  bool is_watching_ = false;  // watcher_ reports events, so batch_timer_ does not run.
-  // An epoll instance that has only epoll_descriptor_. Removing that from Asio's instance and adding
-  // it again would make the kernel check every socket for cycles, under a system-wide mutex.
+  bool is_watching_ = false;     // watcher_ reports events, so batch_timer_ does not run.
+  // An epoll instance that has only epoll_descriptor_. Removing that from Asio's instance and
+  // adding it again would make the kernel check every socket for cycles, under a system-wide mutex.
   asio::posix::basic_stream_descriptor<Executor> watcher_;
   Timer batch_timer_;
   std::vector<std::shared_ptr<PolledSocket>> sockets_;  // By descriptor.

@@ -24,9 +24,7 @@ constexpr double max_healthy_loss_fraction = 0.025;
 constexpr double busy_cpu_share = 0.6;
 constexpr double saturated_cpu_share = 0.9;
 constexpr Duration max_healthy_machine_delay = 15ms;
-constexpr Duration cpu_share_time_constant = 300ms;
 constexpr Duration saturation_retention = 2s;  // Outlasts the samples of a DelayWindow.
-constexpr double full_cpu_share = 0.7;
 // Above 100 ms, a client comes only from a gateway that is five times as slow.
 constexpr Duration full_gateway_delay = 101ms;
 
@@ -95,7 +93,7 @@ bool DelayMonitor::is_lossy() const {
          max_healthy_loss_fraction * std::max<double>(recent_trial_count_, min_trial_count);
 }
 
-bool DelayMonitor::is_saturated() const { return cpu_share_ > saturated_cpu_share; }
+bool DelayMonitor::is_saturated() const { return cpu_meter_.get_share() > saturated_cpu_share; }
 
 bool DelayMonitor::is_overloaded() const {
   return interval_start_time_ < saturation_end_time_ || get_lateness() > min_loss_delay / 2;
@@ -103,14 +101,11 @@ bool DelayMonitor::is_overloaded() const {
 
 void DelayMonitor::finish_interval(Instant now) {
   const double elapsed_s = to_seconds(now - std::exchange(interval_start_time_, now));
-  const Duration cpu_time = environment_.get_cpu_time();
-  const double share =
-      to_seconds(cpu_time - std::exchange(interval_start_cpu_time_, cpu_time)) / elapsed_s;
-  cpu_share_ =
-      std::lerp(share, cpu_share_, std::exp(-elapsed_s / to_seconds(cpu_share_time_constant)));
-  if (cpu_share_ > busy_cpu_share) busy_end_time_ = now + saturation_retention;
-  if (cpu_share_ > full_cpu_share) room_time_ = now + saturation_retention;
-  if (is_saturated()) saturation_end_time_ = now + saturation_retention;
+  cpu_meter_.take_sample(environment_, now);
+  const double cpu_share = std::max(cpu_meter_.get_share(), main_cpu_share_);
+  if (cpu_share > busy_cpu_share) busy_end_time_ = now + saturation_retention;
+  if (cpu_share > full_cpu_share) room_time_ = now + saturation_retention;
+  if (cpu_share > saturated_cpu_share) saturation_end_time_ = now + saturation_retention;
 
   const double decay = std::exp(-elapsed_s / to_seconds(loss_retention));
   recent_trial_count_ =

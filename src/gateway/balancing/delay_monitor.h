@@ -8,6 +8,7 @@
 
 #include "core/containers.h"
 #include "core/lateness_monitor.h"
+#include "gateway/balancing/cpu_share_meter.h"
 #include "gateway/balancing/retransmission_monitor.h"
 #include "gateway/balancing/round_trip_meter.h"
 #include "gateway/proxy/link_proxy.h"
@@ -36,6 +37,8 @@ class DelayMonitor {
 
   // Call it in each poll of a worker. Returns its next deadline.
   [[nodiscard]] Instant poll();
+  // The load of the main thread limits the gateway like that of the worker.
+  void set_main_cpu_share(double share) { main_cpu_share_ = share; }
   // All connections of `account` together count as much as one.
   void record_client_sample(const std::string& account, const RoundTripSample& sample, Instant now);
   void record_active_connection(const std::string& account, ConnectionId connection, Instant now) {
@@ -96,8 +99,8 @@ class DelayMonitor {
   double recent_trial_count_ = 0;  // Both decay exponentially.
   double recent_loss_count_ = 0;
   Instant interval_start_time_;
-  Duration interval_start_cpu_time_{};
-  double cpu_share_ = 0;  // A moving average.
+  CpuShareMeter cpu_meter_;
+  double main_cpu_share_ = 0;
   Instant busy_end_time_;
   Instant saturation_end_time_;
   Instant room_time_;  // Until then, the thread has no CPU time for more clients.

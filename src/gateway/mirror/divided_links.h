@@ -12,7 +12,8 @@ struct DividedLink {
   bool is_former = false;  // As is_former_link.
 };
 
-// Returns whether `linked_root` has left the group, and so has every common step. Both may be shown.
+// Returns whether `linked_root` has left the group, and so has every common step. Both may be
+// shown.
 [[nodiscard]] inline bool is_former_link(const Object& member, const Object& linked_root) {
   return linked_root.data->links().empty() && linked_root.tick >= member.tick;
 }

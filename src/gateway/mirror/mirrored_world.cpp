@@ -74,7 +74,8 @@ void MirroredWorld::copy_changes(const WorldChanges& changes, WorldVersion& vers
   version.last_partitions.resize(histories_.size());
   changes.changed_objects.visit_indexes([&](ObjectIndex index) {
     version.records[index] = {histories_[index], tiles_.get_placement(index),
-                              field_filter_.get_filtered_data(get_store().get_element(index)), objects_with_steps_.contains(index)};
+                              field_filter_.get_filtered_data(get_store().get_element(index)),
+                              objects_with_steps_.contains(index)};
     version.last_partitions[index] = last_partitions_[index];
   });
   changes.moved_objects.visit_indexes(

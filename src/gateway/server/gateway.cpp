@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/balancing/cpu_share_meter.h"
 #include "gateway/server/gateway_reporter.h"
 #include "gateway/server/log_dispatcher.h"
 #include "gateway/server/worker_pool.h"
@@ -24,6 +25,7 @@ struct Gateway::Server {
   StatePublisher publisher{context};
   LogDispatcher log{context, publisher};
   GatewayReporter reporter{context};
+  CpuShareMeter cpu_meter;
   Instant timer_time;
   Instant batch_time;  // Of the latest handle_batches.
   bool is_shutting_down = false;
@@ -46,8 +48,9 @@ void Gateway::Server::handle_log_message(ShardFeed& feed, ConnectionId connectio
                                          std::string_view message) {
   constexpr Duration max_batch_delay = 1ms;
   log.handle_message(feed, connection, message);
+  if (context.options.worker_count == 1) return;
   const Instant now = context.environment.get_time();
-  if (context.options.worker_count == 1 || now < batch_time + max_batch_delay) return;
+  if (now < batch_time + max_batch_delay) return;
   handle_batches(now);
   context.environment.flush_messages();
 }
@@ -84,6 +87,10 @@ void Gateway::Server::handle_batch(UpstreamBatch& batch, Instant now) {
 void Gateway::Server::check_timers(Instant now) {
   timer_time = now + GatewayTiming::timer_interval;
   context.is_late = context.lateness.get_lateness() > min_loss_delay / 2;
+  if (context.options.worker_count > 1) {
+    cpu_meter.take_sample(context.environment, now);
+    context.exchange.main_cpu_share = cpu_meter.get_share();
+  }
   log.check_links(now);
 }
 

@@ -1,5 +1,6 @@
 #include "gateway/server/log_dispatcher.h"
 
+#include "gateway/balancing/cpu_share_meter.h"
 #include "protocol/codec/districts.h"
 
 namespace nimbara::gateway {
@@ -54,7 +55,9 @@ void LogDispatcher::check_feeds(Instant now) {
     feed.monitor.check_probe(now, own_work);
     if (feed.monitor.is_stalled()) context_.scheduler.set_lagging(shard, false);
   }
+  // Each further round costs the main thread a version.
   context_.scheduler.set_saturated(
+      context_.exchange.main_cpu_share > full_cpu_share ||
       std::ranges::any_of(context_.exchange.workers,
                           [](const WorkerChannel& worker) { return worker.is_saturated.load(); }));
   context_.world.get_mirror().poll(now);

@@ -4,8 +4,8 @@
 #include <map>
 #include <set>
 
-#include "gateway/proxy/upstream_batch.h"
 #include "gateway/mirror/mirrored_world.h"
+#include "gateway/proxy/upstream_batch.h"
 
 namespace nimbara::gateway {
 

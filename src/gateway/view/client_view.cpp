@@ -16,9 +16,9 @@ bool is_in_scope(const FrameScope& scope, ObjectIndex index) {
 
 // One of the two copies is outdated, whether or not the frame withholds them.
 bool has_divided_link(const FrameScope& scope) {
-  return std::ranges::any_of(scope.workspace.world.get_version().divided_links, [&](const DividedLink& link) {
-    return is_in_scope(scope, link.member);
-  });
+  return std::ranges::any_of(
+      scope.workspace.world.get_version().divided_links,
+      [&](const DividedLink& link) { return is_in_scope(scope, link.member); });
 }
 
 }  // namespace
@@ -100,7 +100,8 @@ FrameScope ClientView::make_scope(ViewWorkspace& workspace, const Object& viewer
     return is_in_scope(scope, index) ||
            base_layer_.has_object(world.get_store().get_element(index).id);
   };
-  scope.withheld = select_withheld_objects(world, world.get_version().divided_links, viewer_, may_show_root);
+  scope.withheld =
+      select_withheld_objects(world, world.get_version().divided_links, viewer_, may_show_root);
   return scope;
 }
 

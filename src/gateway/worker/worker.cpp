@@ -201,6 +201,7 @@ void Worker::publish_status(Instant now) {
 
 void Worker::check_timers(Instant now) {
   timer_time_ = now + GatewayTiming::timer_interval;
+  context_.load.delays.set_main_cpu_share(exchange_.main_cpu_share);
   channel_.is_overloaded = context_.load.delays.is_overloaded();
   follow_token_secret();
   if (now >= report_time_) {

@@ -69,6 +69,7 @@ struct WorkerExchange {
   std::vector<WorkerChannel> workers;
   // While it is full, workers drop their inputs and reports.
   Mailbox<std::variant<UpstreamBatch, WorkerReport>> upstream{std::size_t{16} << 20U};
+  std::atomic<double> main_cpu_share = 0;  // 0 if the only worker runs on the main thread.
 };
 
 }  // namespace nimbara::gateway
