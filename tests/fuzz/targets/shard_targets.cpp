@@ -337,6 +337,7 @@ Input make_example_requests() {
        make_request(gateway, "inputs { inputs { character: 6 login { nonce: 1 } } }"),
        make_request(gateway, R"(inputs { send_time_ns: 1 moves: '\1\6\1\1\0\2\0\0' })"),
        make_request(east_node, "target_request { actor: 5 target: 2 needs_colocation: true }"),
+       make_request(gateway, "holder_search { holders { object: 1 epoch: 1 } }"),
        make_request(administrator, "status_request { includes_objects: true }"),
        make_request(administrator | short_delay_bits, "remove_replica { address: 'a:1' }")});
   return input;
@@ -386,6 +387,8 @@ std::vector<Input> make_shard_message_seeds() {
            "target_query { request { target: 3 needs_colocation: true } actor { partition: 1 } }",
            "target_query { request { target: 9 } actor { shard: 1 } recalled_root: 2 }",
            "target_resolution { session: 2 message { handoff_order { object: 3 } } }",
+           "target_resolution { session: 2 found_target { object: 9 epoch: 4 } }",
+           "holder_search { connection: 1 holders { object: 3 } }",
            "key_request { key: 'a' claim: 80 }", "definition_report { replica_addresses: 'a:1' }",
            "district_report {}", "placement_request {}", "events {}"}) {
     seeds.push_back({make_step<proto::ShardMessage>(short_delay_bits, "source_shard: 1 " + text)});
