@@ -77,6 +77,7 @@ The [manual](../docs) describes the present.
 - [Moving players off a slow simulation node](slow-nodes.md)
 - [How long shared machines stay slow](slow-episodes.md)
 - [Feedback loops under overload](overload-loops.md)
+- [Requests that are sent once](send-once.md)
 - [Overload slows the clock](overload-control.md)
 - [A backlog of actions slows the clock before any is refused](action-overload.md)
 - [Restarting every process, and losing a site](restarts-and-sites.md)
