@@ -54,8 +54,10 @@ instances without shared state, and work only with one.
 
 ## A reload
 
-A page can't tell a reload from its closing, so it no longer logs out. A closed tab therefore keeps its slot for about 45 s,
-like a lost connection.
+The page logged out at `pagehide`, which also precedes a reload. Dropping that logout was the first fix, and
+[a regression test](bugs/page-close-after-action-keeps-session.md) refused it: a closed tab kept its slot for 45 s. The event
+`pageswap` names a reload, so the page now omits the logout only then, and in browsers without that event. A logout that the
+gateway delays would serve every browser, but needs a new message, and a guess at the duration of a reload.
 
 ## An order before the first login
 

@@ -97,8 +97,13 @@ try {
   const loginEvents: GameEvent[] = [];
   const unsubscribe = client.on("event", (event) => loginEvents.push(event));
   await client.ready;
-  // A logout would free the player's slot, and the page can't tell a reload from its closing.
-  addEventListener("pagehide", () => client.abortSession());
+  // A logout would free the slot that a reload needs. Without pageswap, a reload looks like a close.
+  let mayBeReloading = !("onpageswap" in window);
+  addEventListener("pageswap", ({ activation }) => (mayBeReloading = activation?.navigationType === "reload"));
+  addEventListener("pagehide", () => {
+    if (!mayBeReloading) void client.logout();
+    client.abortSession(); // The page will read no further result.
+  });
   await runPage(client, config, () => (unsubscribe(), loginEvents));
   throw await client.ended;
 } catch (error) {

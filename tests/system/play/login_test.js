@@ -5,6 +5,7 @@ import { createHash, X509Certificate } from "node:crypto";
 import fs from "node:fs";
 import test from "node:test";
 import { Client } from "@nimbara/client";
+import { sleep } from "../../audit/support.js";
 import { describeDiscord, ROLES, SHORT_TIMES, startServer, writeLoginFiles } from "../login_service/login_services.js";
 import { DiscordMock } from "../login_service/providers.js";
 import { allocateAddress, requireCommand } from "../reproductions/harness/cluster.js";
@@ -54,6 +55,8 @@ test("a player logs in with Discord, keeps its slot across a reload, and leaves 
   // The reload needs neither the provider nor the process that has served the login.
   discord.interceptRequest = (_, response) => (response.destroy(), true);
   process.kill(city.findProcess("login"), "SIGKILL");
+  // The slow reload gives a logout the time to free the slot.
+  await ada.page.route("**/config.json", (route) => sleep(1000).then(() => route.continue()));
   await ada.page.reload();
   await ada.page.locator("#hints, #notice").filter({ hasText: /Walk|queue/ }).first().waitFor();
   assert.deepEqual([waiting.isLoggedIn, /queue/.test(await ada.page.textContent("#notice"))], [false, false]);
