@@ -112,8 +112,10 @@ The limit of 2 ms voided every run on shared machines. A lagging run now counts 
 - An action without a possible target counts as unsent, as the rule says. With 1,000 players on 3 shares that was 431 of 605,000 inputs,
   and 267 once the shares exchanged positions: 0.04%, of the 0.1% that is allowed.
 - No shared machine runs 10,000 bots without lag, so `ReferenceCountTest` derives the reference counts in the simulator. That took
-  20 minutes for `one_shard_10x`. No real run has been compared with them at equal length. The classes replace each other when one is
-  impossible, so they depend on the servers too: three runs of 40 s had 4,611 to 6,128 door toggles.
+  20 minutes for `one_shard_10x`. The classes replace each other when one is impossible, so their counts depend on the servers
+  too. Against a simulated 40 s, three overloaded runs on separate machines had 61 to 81% of the door toggles, 84 to 89% of the releases
+  and at least 134% of the purchases, so they would fail that condition. The simulator also had 435 teleports, against 38 to 110; the
+  cause was not examined.
 
 ## Partners on other machines
 
