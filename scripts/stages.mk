@@ -25,9 +25,10 @@ selections = $(foreach preset,$(PRESET),$(if $(shell ls $(STAGE_DIRECTORY) | gre
 
 builds := $(if $(call has_goal,test),$(PRESET:%=build-%))
 fast_linters := $(if $(call has_goal,lint),lint-format lint-includes lint-shell lint-typescript lint-headers)
+fuzz_client := $(if $(call has_goal,fuzz),build-fuzz-client)
 timing_tests := $(if $(call has_goal,test),test-timing)
 
-.PHONY: test lint fuzz $(builds) $(fast_linters) test-timing test-system test-deterministic lint-tidy build-fuzz run-fuzz
+.PHONY: test lint fuzz $(builds) $(fast_linters) test-timing test-system test-deterministic lint-tidy build-fuzz-client build-fuzz run-fuzz
 
 test: test-timing test-system test-deterministic
 lint: $(fast_linters) lint-tidy
@@ -44,7 +45,7 @@ lint-headers:
 	$(stage) $(call build,lint,nimbara_schemas nimbara_c_schemas nimbara_web_assets)
 
 # The builds and two of the linters rewrite the TypeScript client, which the tests import.
-test-timing: $(builds) $(fast_linters)
+test-timing: $(builds) $(fast_linters) $(fuzz_client)
 	$(stage) node scripts/run_tests.js $(STAGE_DIRECTORY)/$@ timing $(JOBS) $(selections)
 
 test-system: test-timing
@@ -56,7 +57,11 @@ test-deterministic: test-timing
 lint-tidy: lint-headers $(timing_tests)
 	$(stage) $(LOW_PRIORITY) scripts/lint.sh tidy $(JOBS) $(TIDY_FILES)
 
-build-fuzz: $(timing_tests)
+# The rest of that build runs beside the tests, so it must not rewrite the client.
+build-fuzz-client:
+	$(stage) $(call build,fuzz,nimbara_typescript)
+
+build-fuzz: build-fuzz-client $(timing_tests)
 	$(stage) $(LOW_PRIORITY) $(call build,fuzz,nimbara_fuzzer)
 
 run-fuzz: build-fuzz
