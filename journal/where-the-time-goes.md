@@ -160,3 +160,8 @@ followed with four workers instead of the default of eight. All four runs fail, 
 One mirror halves the leader's packets, but **its thread became the limit**. A gateway of dispersed players mirrors tens of thousands of moving NPCs, which 0.6.0 had divided among three or four
 threads. That thread took 0.55 to 0.89 core: 21% of it in `TileTable::record_steps`, 12% in `locate_rows`, and 24% in copies for the published versions. Inputs pass it too, so they waited.
 Eight workers on eight vCPUs also waited for each other and for the tunnel. Late commits cause rounds for late steps, which probably explains the first run's 26% more packets.
+
+## A cheaper mirror thread
+
+**Question.** Is the city as fast as 0.6.0 again after 67617d87 and f3138c99, which shorten the mirror thread's work and default to one worker per two CPUs? The series is
+82f2972a, 0.6.0 and 82f2972a on one shard, and then 82f2972a on four, with seeds 9207 to 9210, on new machines of the same sizes.
