@@ -41,7 +41,14 @@ can miss a ban.
 
 ## What each change gained
 
-The machine had a load of 20 to over 70 on 32 CPUs. `limit_cpu` then gives a replica less than its quota, so **only the counts are
+Together, on an idle machine with 8 CPUs per run and seeds 9401 to 9403:
+
+| Scenario | 82638e3d | 11faf448 |
+|---|---|---|
+| `login_collapse`: login p99, s | 12.9, 19.0, 18.3 | 4.2, 4.1, 4.3 |
+| With a half and a quarter of the quota | Not run there | All six pass. From 3 s after the limit, logins take 1.06 s, and the longest stall is 68 to 74 ms. |
+
+For the single changes, the machine had a load of 20 to over 70 on 32 CPUs. `limit_cpu` then gives a replica less than its quota, so **only the counts are
 comparable**; the latencies are all the runs, in order. The requests are the mean over the 22 s of `login_collapse`.
 
 | Commit | Change | `AccountRequest`s per s | Login p99, s |
