@@ -64,6 +64,23 @@ The simulator counts exactly. With shard 0 slowed until it commits a tenth of it
 
 Actions still rise, because a timeout resends all of a player's pending ones. That is bounded by 64 per player and second.
 
+## The scenarios
+
+These ran on an idle machine, three at once on 8 CPUs each, with seeds 9401 to 9403. Commit 11faf448 also has [commit first](commit-first.md) and one mirror per gateway.
+
+| Scenario | 0.6.0 | 11faf448 |
+|---|---|---|
+| `target_collapse`: longest stall, s; leader changes | 9.5, 8.9, 12.4; 10, 10, 9. All fail, with P23. | 8.3, **10.8 (fails)**, 8.3; 2, 6, 4 |
+| `outbox_collapse`: the same | 8.3, 10.6, 9.0; 3, 5, 3. **All pass.** | 10.5, 9.5, 9.5; 4, 4, 5. All pass. |
+| `target_collapse_half`, `_quarter` | Not run | From 3 s after the limit's end, stalls of 262 to 374 ms. **Five of six violate P23.** |
+| `outbox_collapse_half`, `_quarter` | Not run | Likewise 64 to 96 ms. All six pass. |
+
+So `outbox_collapse` does not separate the two versions on that machine, whose CPUs are above its threshold; only the counts do. Its stall includes the pause of 8 s.
+
+A further run of `target_collapse_half`, on busy CPUs, traced the violations of P23. Each of the 155 traced ones was a removal in the first frame after a gateway switch, inside a fault window.
+Clients leave a gateway whose shard is silent, although that shard is starved for every gateway. The new gateway presumably lacks or withholds the starved shard's objects, as the protocol describes for an incomplete view.
+The checker excuses an absence during a fault, but no removal. Neither it nor the scenarios were changed.
+
 ## The cache of locations
 
 Every character's id names shard 0, so each distant payment asked it twice: for the target, and for the route of the message. These are shard 0's rates in `LeaderWorkTest`, with 24 players per shard:
