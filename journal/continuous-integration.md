@@ -186,3 +186,4 @@ stub project, a fault in each stage failed the run and appeared in the summary, 
 a race report of a passing test.
 
 Three scripts whose verdicts depended on the load became `HandlerWaitTest` and `AbandonedDialTest`. Each fails without its fix.
+`paused_shard_recovers_slowly.js` is back, because `AbandonedDialTest` does not limit the wait after a pause.

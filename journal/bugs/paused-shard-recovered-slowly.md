@@ -5,6 +5,6 @@
 - **Cause.** Each replica started a TLS handshake for every abandoned dial in its accept queue.
 - **Fix.** An accepted peer connection that its dialler has closed is dropped before the handshake. With the three
   replicas on one CPU, the wait fell from 10.5 and 12.1 s to 0.9 to 1.0 s.
-- **Test.** `AbandonedDialTest.GetsNoHandshake`. The figures are from a script on real processes, which that test replaced.
-  It had to confine the replicas to one CPU, since three idle ones hid the bug.
+- **Tests.** `AbandonedDialTest.GetsNoHandshake` checks the cause. `fixed/replicas/paused_shard_recovers_slowly.js` checks the wait, and
+  confines the replicas to one CPU, since three idle ones hid the bug.
 - **Cost.** One `poll` for each accepted peer connection.
