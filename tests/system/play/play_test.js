@@ -172,6 +172,24 @@ await test("a key survives its use, an outage queues no purchase, and the map fo
   });
 });
 
+// The chat shows the number 5 and the text "5" alike, so a client script records the results.
+await test("a command's arguments reach the action with their types", () =>
+  runInCity({ initOptions: ["--simulation-node-count", "1"], upOptions: ["--no-console"] }, async (city, browser) => {
+    fs.writeFileSync(`${city.directory}/scripts/echo.lua`, 'nimbara.define_action("echo", function(_, arguments) return arguments end)');
+    assert.ok(await city.waitForOutput("Version 2 is in effect"));
+    fs.mkdirSync(`${city.directory}/client`);
+    fs.writeFileSync(`${city.directory}/client/results.js`, `export default (game) => {
+      globalThis.details = [];
+      game.on("result", ({ detail }) => globalThis.details.push(detail));
+    };`);
+    const player = await new PlayerPage().open(browser, city, "ada");
+    await player.page.waitForFunction(() => globalThis.details);
+    await player.runCommand('/echo amount=5 note="for you"', "Note: for you");
+    await player.runCommand('/echo 5 "5" word true #12', "word");
+    await player.runCommand('/echo {"items": [1, 2]}', "Items");
+    assert.deepEqual(await player.page.evaluate(() => globalThis.details), [{ amount: 5, note: "for you" }, [5, "5", "word", true, 12n], { items: [1, 2] }]);
+  }));
+
 await test("two players share the starter world", () => {
   const initOptions = ["--simulation-node-count", "1"];
   return runInCity({ initOptions }, async (city, browser) => {

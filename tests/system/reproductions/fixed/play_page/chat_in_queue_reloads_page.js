@@ -10,8 +10,7 @@ await page.goto(`${city.output.match(/^Play: (.*)$/m)[1]}?name=ada`);
 await page.getByText(IS_CONTROL ? "Walk" : "in the queue").first().waitFor();
 let hasReloaded = false;
 page.on("request", (request) => (hasReloaded ||= request.isNavigationRequest()));
-await page.keyboard.press("Enter"); // Focuses the chat's input, if there is one.
-await page.keyboard.insertText("hello");
+for (const input of await page.locator("#chat-input:visible").all()) await input.fill("hello");
 await page.keyboard.press("Enter");
 await sleep(3000);
 expectEqual("whether the page has reloaded", hasReloaded, false);
