@@ -9,6 +9,7 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/http/parser.hpp>
+#include <list>
 #include <thread>
 
 #include "net/asio_types.h"
@@ -48,6 +49,8 @@ struct DownloadServer::State {
   DownloadLimits limits;
   std::size_t download_count = 0;
   std::size_t page_connection_count = 0;
+  // The page's connections that have sent their whole response, oldest first.
+  std::list<Response*> idle_responses;
   Instant next_write_time;
   asio::io_context context{1};  // Its destructor destroys the responses, which use the above.
   std::thread thread;
@@ -66,8 +69,12 @@ class DownloadServer::Response : public std::enable_shared_from_this<Response> {
     const DownloadLimits& limits = server_.limits;
     const bool is_level = request_.is_level_request;
     std::size_t& count = is_level ? server_.download_count : server_.page_connection_count;
-    if (count >= (is_level ? limits.max_download_count : limits.max_page_connection_count))
-      return send_unavailable();
+    const std::size_t max_count =
+        is_level ? limits.max_download_count : limits.max_page_connection_count;
+    // Otherwise a few bytes per second would keep every other player from the page.
+    if (!is_level && count >= max_count && !server_.idle_responses.empty())
+      server_.idle_responses.front()->close_connection();
+    if (count >= max_count) return send_unavailable();
     admission_count_ = &++count;
     load_deadline_ = Instant::clock::now() + limits.load_timeout;
     look_up_file();
@@ -76,6 +83,14 @@ class DownloadServer::Response : public std::enable_shared_from_this<Response> {
  private:
   void release_admission() {
     if (admission_count_ != nullptr) --*std::exchange(admission_count_, nullptr);
+    if (idle_entry_) server_.idle_responses.erase(*idle_entry_);
+    idle_entry_.reset();
+  }
+
+  void close_connection() {
+    release_admission();
+    ErrorCode ignored_error;
+    socket_.close(ignored_error);
   }
 
   void look_up_file() {
@@ -135,6 +150,8 @@ class DownloadServer::Response : public std::enable_shared_from_this<Response> {
       const std::size_t byte_count = std::min(unsent_bytes_.size(), block_byte_count);
       return schedule_call(server_.reserve_bandwidth(byte_count), &Response::send_block);
     }
+    if (admission_count_ == &server_.page_connection_count)
+      idle_entry_ = server_.idle_responses.insert(server_.idle_responses.end(), this);
     if (request_.keeps_connection) {
       contents_.reset();
       start_timeout(server_.limits.idle_timeout);
@@ -195,6 +212,7 @@ class DownloadServer::Response : public std::enable_shared_from_this<Response> {
   Timer timer_{server_.context};
   Instant load_deadline_;
   std::size_t* admission_count_ = nullptr;  // The count of State that includes this connection.
+  std::optional<std::list<Response*>::iterator> idle_entry_;  // In State::idle_responses.
   std::string header_;
   FileContents contents_;
   std::string_view unsent_bytes_;  // A suffix of contents_.

@@ -13,7 +13,7 @@ class TlsSession;
 
 struct DownloadLimits {
   // Further requests get the status 503. Browsers don't repeat a request for a page or a script, so
-  // those have a limit of their own.
+  // those have a limit of their own, at which a new request replaces the oldest idle connection.
   std::size_t max_download_count = 256;  // Of levels.
   std::size_t max_page_connection_count = 4'096;
   double megabits_per_second = 400;  // All downloads share it equally.

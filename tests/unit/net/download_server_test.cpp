@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/asio/read_until.hpp>
 #include <boost/asio/ssl.hpp>
 #include <random>
 
@@ -148,6 +149,21 @@ TEST_F(DownloadServerTest, ClosesAnIdleConnectionAndAnEndlessSecondRequest) {
   start_server({.idle_timeout = 100ms});
   EXPECT_THAT(send_request("GET /play/"), EndsWith("\r\n\r\npage"));
   EXPECT_TRUE(is_endless_input_refused(address_, "GET /play/ HTTP/1.1\r\n\r\n", "aaaaaaaa"));
+}
+
+TEST_F(DownloadServerTest, IdleConnectionsDoNotExhaustThePagesLimit) {
+  start_server({.max_page_connection_count = 1, .write_timeout = 1h, .idle_timeout = 1h});
+  for (const std::string fields : {"", "Connection: close\r\n"}) {
+    asio::ip::tcp::socket socket(context_);
+    socket.connect({asio::ip::address_v4::loopback(), parse_address(address_).port});
+    asio::write(socket, asio::buffer("GET /play/ HTTP/1.1\r\n" + fields + "\r\n"));
+    std::string response;
+    asio::read_until(socket, asio::dynamic_buffer(response), "\r\n\r\npage");
+    wait_until("the page is served", [&] { return request_page_file("/play/").ends_with("page"); });
+    boost::system::error_code error;
+    asio::read(socket, asio::dynamic_buffer(response), error);
+    EXPECT_EQ(error, asio::error::eof);
+  }
 }
 
 TEST_F(DownloadServerTest, LevelDownloadsDoNotExhaustThePagesLimit) {
