@@ -133,19 +133,36 @@ void ClientFiles::read_file(const std::string& path, const FileStatus& status) {
   files_[path] = std::move(file);
 }
 
+std::string ClientFiles::suggest_path(const std::string& path) const {
+  std::vector<std::string> paths;
+  for (const auto& [other_path, file] : files_) {
+    if (assets::find_file_format(other_path) == assets::find_file_format(path))
+      paths.push_back(other_path);
+  }
+  return paths.empty() ? "" : suggest_name(path, paths);
+}
+
 void ClientFiles::check_appearance(const proto::TypeDefinition& type,
                                    std::vector<ValidationError>& errors) const {
   const proto::Appearance& appearance = type.appearance();
   const auto check_path = [&](const std::string& key, const std::string& path) {
     if (path.empty() || files_.contains(path)) return;
-    errors.push_back(
-        {path, 0, fmt::format("types.{}.{} names this file, but it is missing", type.name(), key)});
+    errors.push_back({path, 0,
+                      fmt::format("types.{}.{} names this file, but it is missing{}", type.name(),
+                                  key, suggest_path(path))});
   };
   check_path("model", appearance.model_path());
   check_path("icon", appearance.icon_path());
   for (const auto& sound : appearance.sounds()) check_path("sounds." + sound.key(), sound.value());
   const auto file = files_.find(appearance.model_path());
   if (file == files_.end()) return;
+  for (const std::string& part_path : file->second.model.part_paths) {
+    const std::string path = (fs::path(file->first).parent_path() / part_path).lexically_normal();
+    if (files_.contains(path)) continue;
+    errors.push_back({file->first, 0,
+                      fmt::format("the model uses \"{}\", which is not a client file{}", path,
+                                  suggest_path(path))});
+  }
   const auto check_names = [&](const char* key, const auto& entries, const char* noun,
                                const std::vector<std::string>& names) {
     for (const proto::Appearance::Entry& entry : entries) {

@@ -45,6 +45,7 @@ class ClientFiles {
   [[nodiscard]] Listing list_files() const;
   void list_directory(const std::filesystem::path& relative_path, Listing& listing) const;
   void read_file(const std::string& path, const FileStatus& status);
+  [[nodiscard]] std::string suggest_path(const std::string& path) const;
   void check_appearance(const proto::TypeDefinition& type,
                         std::vector<ValidationError>& errors) const;
 

@@ -4,6 +4,7 @@
 
 #include "level/glb_container.h"
 #include "level/json_element.h"
+#include "level/uri.h"
 
 namespace nimbara::world {
 namespace {
@@ -21,6 +22,18 @@ std::vector<std::string> list_names(const level::JsonElement& root, std::string_
   return names;
 }
 
+std::vector<std::string> list_part_paths(const level::JsonElement& root) {
+  std::vector<std::string> paths;
+  for (const std::string_view key : {"buffers", "images"}) {
+    for (std::size_t index = 0; index < root.count_items(key); ++index) {
+      const auto uri = root.get_item(key, index).find_member("uri");
+      if (uri && !uri->get_string().starts_with("data:"))
+        paths.push_back(level::decode_relative_uri(*uri));
+    }
+  }
+  return paths;
+}
+
 }  // namespace
 
 ModelSummary summarize_model(std::string_view bytes) try {
@@ -34,7 +47,7 @@ ModelSummary summarize_model(std::string_view bytes) try {
     if (std::ranges::count(compression_extensions, extension.get_string()) > 0)
       extension.throw_error("export the model without " + extension.get_string());
   }
-  return {list_names(root, "animations"), list_names(root, "nodes")};
+  return {list_names(root, "animations"), list_names(root, "nodes"), list_part_paths(root)};
 } catch (const std::runtime_error& error) {
   throw std::runtime_error(std::string("the game page can't use this glTF model: ") + error.what());
 }

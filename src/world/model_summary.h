@@ -1,4 +1,4 @@
-// The names in a glTF model that a type's appearance can refer to.
+// The names in a glTF model that a type's appearance can refer to, and the files that it needs.
 #pragma once
 
 #include <string>
@@ -10,6 +10,7 @@ namespace nimbara::world {
 struct ModelSummary {
   std::vector<std::string> animation_names;
   std::vector<std::string> node_names;
+  std::vector<std::string> part_paths;  // Of its buffers and images, relative to its directory.
 };
 
 // `bytes` is a .glb or a .gltf file. Throws std::runtime_error if its container or its JSON is

@@ -106,6 +106,22 @@ TEST_F(ClientFilesTest, RefusesFilesAboveTheLimits) {
   expect_error("", "there are 2049 client files");
 }
 
+TEST_F(ClientFilesTest, RefusesAModelWhoseBufferOrImageIsMissing) {
+  save_client_file("client/models/a.gltf", R"({"asset": {"version": "2.0"},
+      "buffers": [{"uri": "a%20b.bin"}, {"uri": "data:,"}],
+      "images": [{"uri": "..\\100%.png"}, {"bufferView": 0}]})");
+  const std::string type = "[types.character]\nmodel = 'client/models/a.gltf'";
+  save_client_file("client/models/A b.bin");
+  expect_error(type, R"(client/models/a.gltf: the model uses "client/models/a b.bin", which is )"
+                     R"(not a client file; did you mean "client/models/A b.bin"?)");
+  save_client_file("client/models/a b.bin");
+  expect_error(type, R"(the model uses "client/100%.png")");
+  save_client_file("client/100%.png");
+  EXPECT_NO_THROW(build_world(type));
+  expect_error(type + "\nicon = 'client/100%.PNG'",
+               R"(but it is missing; did you mean "client/100%.png"?)");
+}
+
 TEST_F(ClientFilesTest, AppearanceErrorsNameTheFileAndTheKey) {
   save_client_file("client/a.gltf", R"({"asset": {"version": "2.0"}, "nodes": [{"name": "Head"}],
                                         "animations": [{"name": "Walk"}]})");
