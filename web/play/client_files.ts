@@ -30,6 +30,13 @@ export class ClientFiles {
     this.#client = client;
     this.#pageUrl = isLocalDevelopment ? formatDownloadUrl(gateways[0] ?? "", "play/") : location.href;
     client.on("world", () => void this.#loadManifest());
+    client.on("connection", ({ type, address }) => {
+      if (type.endsWith("_closed") && this.#pageUrl.startsWith(formatDownloadUrl(address, "play/"))) this.#switchGateway();
+    });
+    // The client may have no connection to the page's gateway. An element's error does not bubble.
+    addEventListener("error", ({ target }) => {
+      if (target instanceof HTMLImageElement && target.src.startsWith(new URL("files/", this.#pageUrl).href)) this.#switchGateway();
+    }, { capture: true });
     this.completion = this.#loadManifest();
   }
 
@@ -50,12 +57,6 @@ export class ClientFiles {
     return new URL(encodePath(this.manifest.directoryHash, path), this.#pageUrl).href;
   }
 
-  /** Call it after a failed request. Later URLs are those of the active gateway. */
-  switchGateway(): void {
-    const address = this.#client.activeGateway;
-    if (address) this.#pageUrl = formatDownloadUrl(address, "play/");
-  }
-
   /** Repeats its request until a gateway answers, or the file has changed. */
   async downloadFile(path: string): Promise<ArrayBuffer> {
     const hash = this.manifest.fileHashes.get(path);
@@ -63,11 +64,17 @@ export class ClientFiles {
     return this.#downloadVersion(hash, path, () => this.manifest.fileHashes.get(path) === hash);
   }
 
+  // Later URLs are those of the active gateway.
+  #switchGateway(): void {
+    const address = this.#client.activeGateway;
+    if (address) this.#pageUrl = formatDownloadUrl(address, "play/");
+  }
+
   #downloadVersion(hash: string, path: string, isCurrent: () => boolean): Promise<ArrayBuffer> {
     let attemptCount = 0;
     return downloadFile(() => {
       if (!isCurrent()) throw new Error("an edit has replaced the file");
-      if (attemptCount++ > 0) this.switchGateway();
+      if (attemptCount++ > 0) this.#switchGateway();
       return new URL(encodePath(hash, path), this.#pageUrl).href;
     });
   }

@@ -8,7 +8,7 @@ import { waitUntil } from "../../audit/support.js";
 import { COMMON_SCRIPT, makeWorldFile } from "../reproductions/harness/worlds.js";
 import { runCommand } from "../support/process_group.js";
 import { PHONE, runInDeployedCity } from "./deployed_city.js";
-import { makeHat, makePerson, makeWardrobeFiles } from "./generated_assets.js";
+import { ICON, makeCube, makeHat, makeImage, makePerson, makeWardrobeFiles } from "./generated_assets.js";
 import { PlayerPage, TIMEOUT_MS } from "./player_page.js";
 
 const isMagenta = ([red, green, blue]) => green < 40 && red > 100 && blue > 100;
@@ -191,6 +191,82 @@ await test("a broken script or model is named, and leaves the game playable", ()
     await player.waitForPixels("the repaired model", isMagenta);
     assert.equal(await player.page.locator("#prompts li").count(), 0);
     assert.deepEqual(player.errors, []);
+  });
+});
+
+await test("the page draws what exporters write", (context) =>
+  runInDeployedCity(makeTailorWorld(), async (city) => {
+    const player = await city.openPage("discord:1");
+    await player.waitForText("#hints", "Walk");
+    await player.page.mouse.move(550, 350);
+    await player.page.mouse.wheel(0, -600);
+    const findPixel = async (isMatch) => (await player.readPixelColumn()).findIndex(isMatch);
+    // Each model has a color that its predecessor lacks.
+    const showModel = async (model, isMatch) => {
+      await city.cluster.applyFiles({
+        "world/wardrobe.toml": makeWardrobeFiles()["world/wardrobe.toml"].replace(/^(clips|attachments) = .*/gm, ""),
+        "client/models/person.glb": model.encodeGlb(),
+        "client/models/100% #1.png": makeImage([255, 0, 0], [0, 255, 255]),
+      });
+      await waitUntil("the model is drawn", async () => (await findPixel(isMatch)) >= 0, 30_000);
+    };
+
+    await context.test("an attachment follows a joint whose name a mesh has too", async () => {
+      const person = makePerson([1, 0, 1]);
+      person.json.nodes.at(-1).name = "mixamorig:Head";
+      person.json.scenes[0].nodes.reverse();
+      await city.cluster.applyFiles({ "client/models/person.glb": person.encodeGlb() });
+      await player.page.reload();
+      await player.clickButton("#rack", "Top hat", "Buy and wear");
+      await player.waitForPixels("the hat", isGreen);
+      const pixels = await player.readPixelColumn();
+      assert.ok(pixels.findIndex(isGreen) < pixels.findIndex(isMagenta), "the hat is above the body");
+    });
+
+    await context.test("a mirrored node shows its outside", async () => {
+      const cube = makeCube([0, 0, 1]).addBoxes([[[0, 0.5, 0], [0.8, 0.8, 0.8]]], [1, 0, 0]);
+      cube.json.nodes[0].scale = [-1, 1, 1];
+      await showModel(cube, ([red, green, blue]) => red < 40 && green < 40 && blue > 100);
+      assert.equal(await findPixel(isRed), -1, "the inner cube is hidden");
+    });
+
+    await context.test("a texture has the second coordinates, and a URI without escapes", async () => {
+      const cube = makeCube([1, 1, 1]);
+      const addCoordinates = (u) => cube.addAccessor(Float32Array, "VEC2", Array(36).fill([u, 0.5]));
+      Object.assign(cube.json.meshes[0].primitives[0].attributes, { TEXCOORD_0: addCoordinates(0.25), TEXCOORD_1: addCoordinates(0.75) });
+      Object.assign(cube.json, { textures: [{ source: 0 }], images: [{ uri: "100% #1.png" }] });
+      cube.json.materials[0].pbrMetallicRoughness.baseColorTexture = { index: 0, texCoord: 1 };
+      await showModel(cube, isCyan);
+    });
+
+    await context.test("every instance of a mesh is drawn", async () => {
+      const cube = makeCube([1, 0, 1]).addBoxes([[[0, -9, 0], [1, 1, 1]]], [0, 1, 0]);
+      const attributes = { TRANSLATION: cube.addAccessor(Float32Array, "VEC3", [[0, 0, 0], [0, 10.5, 0]]) };
+      cube.json.nodes[1].extensions = { EXT_mesh_gpu_instancing: { attributes } };
+      await showModel(cube, isGreen);
+    });
+    assert.deepEqual(player.errors, []);
+  }));
+
+await test("a script's file URLs outlast the page's gateway, and its prompts end with an edit", async (context) => {
+  const script = `export default (game) => {
+    globalThis.game = game;
+    game.showPrompt("rules", "Read the rules", { Close() {} });
+  };`;
+  await runInDeployedCity({ ...makeTailorWorld(), "client/logo.js": script, "client/logo.svg": ICON }, async (city) => {
+    const player = await city.openPage("discord:1");
+    const { page } = player;
+    await player.waitForText("#prompts", "Read the rules");
+    await context.test("an edit removes a prompt", async () => {
+      await city.cluster.applyFiles({ "client/logo.js": "export default (game) => Object.assign(globalThis, { game, isEdited: true });" });
+      await page.waitForFunction(() => globalThis.isEdited);
+      assert.equal(await page.locator("#prompts li").count(), 0);
+    });
+    await context.test("getFileUrl leaves a killed gateway", async () => {
+      await waitUntil("the page has both gateways", () => page.evaluate(() => globalThis.game.client.standbyGateway));
+      await city.cluster.stopProcesses("gateway-0");
+      await waitUntil("the file is downloaded", () => page.evaluate(() => fetch(globalThis.game.getFileUrl("client/logo.svg")).then(({ ok }) => ok, () => false)), 30_000);
+    });
   });
 });
 

@@ -1,4 +1,5 @@
 // Models, an icon and a sound for the tests of client files. They follow glTF's axes: y is up, and a model faces +z.
+import { crc32, deflateSync } from "node:zlib";
 
 // [name, parent, position relative to the parent, [center, size] of its box]
 const JOINTS = [
@@ -120,6 +121,26 @@ export function makeJacket(color) {
 
 export function makeHat(color) {
   return new GltfBuilder().addBoxes([[[0, 0.3, 0], [0.5, 0.04, 0.5]], [[0, 0.5, 0], [0.3, 0.4, 0.3]]], color);
+}
+
+/** A cube of 1 m that stands on its origin. */
+export function makeCube(color) {
+  return new GltfBuilder().addBoxes([[[0, 0.5, 0], [1, 1, 1]]], color);
+}
+
+/** A PNG file with one row of pixels, each of which is [red, green, blue]. */
+export function makeImage(...pixels) {
+  const encodeWord = (value) => Buffer.from(value.toString(16).padStart(8, "0"), "hex");
+  const encodeChunk = (type, ...parts) => {
+    const bytes = Buffer.concat([Buffer.from(type), ...parts]);
+    return [encodeWord(bytes.length - type.length), bytes, encodeWord(crc32(bytes))];
+  };
+  return Buffer.concat([
+    Buffer.from("89504e470d0a1a0a", "hex"),
+    ...encodeChunk("IHDR", encodeWord(pixels.length), encodeWord(1), Buffer.from([8, 2, 0, 0, 0])),
+    ...encodeChunk("IDAT", deflateSync(Buffer.from([0, ...pixels.flat()]))),
+    ...encodeChunk("IEND"),
+  ]);
 }
 
 /** The field `color` tints its body. */

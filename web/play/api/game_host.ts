@@ -30,7 +30,7 @@ function getId(reference: Reference): ObjectId {
 
 function createIcon({ client, files }: PageParts, item: Details & { id: ObjectId }): View {
   const path = client.world.types.get(item.typeName)?.appearance.iconPath ?? "";
-  if (files.manifest.fileHashes.has(path)) return h("img", { class: "icon", alt: "", src: files.getUrl(path), onError: () => files.switchGateway() });
+  if (files.manifest.fileHashes.has(path)) return h("img", { class: "icon", alt: "", src: files.getUrl(path) });
   const name = getName(item);
   return h("span", { class: "icon", style: { background: getTextColor(name) } }, [...name][0]);
 }
@@ -67,6 +67,8 @@ export class GameHost {
     const addPanel = (panel: Panel) => panels.registry.addEntry(panel.id, checkPanel(panel), scope);
     const addInteraction = (interaction: Interaction) => interactions.registry.addEntry(interaction.id, checkInteraction(interaction), scope);
     const createListenerId = () => String(++this.#listenerCount);
+    const prompts = new Map<string, HTMLElement>(); // By id.
+    scope.signal.addEventListener("abort", () => prompts.forEach((prompt) => prompt.remove()));
     return {
       client,
       signal: scope.signal,
@@ -116,8 +118,10 @@ export class GameHost {
       createIcon: (item) => createIcon(this.#parts, item),
       addChatLine: (content, tone) => commands.addLine(content, tone),
       showToast,
-      showPrompt: (id, text, buttons) =>
-        void showPrompt(id, text, Object.fromEntries(Object.entries(buttons).map(([label, run]) => [label, () => runGuarded(scope.path, run)]))),
+      showPrompt(id, text, buttons) {
+        if (scope.signal.aborted) return;
+        prompts.set(id, showPrompt(id, text, Object.fromEntries(Object.entries(buttons).map(([label, run]) => [label, () => runGuarded(scope.path, run)]))));
+      },
       showBubble: (object, text) => scene.labels.showBubble(getId(object), text),
       playSound: (path, position) => sounds.playSound(path, position),
       getFileUrl: (path) => files.getUrl(path),

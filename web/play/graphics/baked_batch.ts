@@ -17,15 +17,16 @@ export class BakedBatch {
 
   constructor({ primitives, jointTexture }: BakedModel, castsShadow: boolean) {
     this.#jointTexture = jointTexture;
-    this.#meshes = primitives.map(({ geometry: { index, attributes }, material: sourceMaterial, isSkinned, firstJoint }) => {
+    this.#meshes = primitives.map(({ geometry: { index, attributes }, material: sourceMaterial, isSkinned, firstJoint, isMirrored }) => {
       const source = sourceMaterial as MeshStandardMaterial;
       const { color, opacity, map, alphaTest, vertexColors, side, transparent, depthWrite } = source;
       const baked = { jointTexture, firstJoint, isSkinned, isTinted: source.name.toLowerCase() === TINTED_MATERIAL_NAME };
       const material = Object.assign(createMaterial({ color, opacity, map, alphaTest, vertexColors, flatShading: !attributes.normal, baked }), { side, transparent, depthWrite });
       const mesh = new Mesh(Object.assign(new InstancedBufferGeometry(), { index, attributes: { ...attributes } }), material);
+      if (isMirrored) mesh.matrix.makeScale(-1, 1, 1); // The renderer then swaps the front faces; the shader ignores it.
       const { vertexShader, defines, uniforms } = material;
       const customDepthMaterial = new ShaderMaterial({ vertexShader, defines, uniforms, fragmentShader: "void main() { gl_FragColor = vec4(1); }", side: DoubleSide });
-      return Object.assign(mesh, { frustumCulled: false, matrixAutoUpdate: false, castShadow: castsShadow && !transparent, customDepthMaterial });
+      return Object.assign(mesh, { frustumCulled: false, matrixAutoUpdate: false, matrixWorldNeedsUpdate: true, castShadow: castsShadow && !transparent, customDepthMaterial });
     });
     this.group.add(...this.#meshes).visible = false;
   }

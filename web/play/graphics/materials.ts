@@ -95,7 +95,7 @@ void main() {
   if (animation.z > 0.0) pose += animation.z * (readPose(animation.y) - pose);
   localPosition = vec4(position, 1) * pose;
   localNormal = vec4(normal, 0) * pose;
-  transform *= placement;
+  transform = placement;
 #ifdef IS_TINTED
   vColor.rgb *= vec3((ivec3(animation.w) >> ivec3(16, 8, 0)) & 255) / 255.0;
 #endif
@@ -108,7 +108,7 @@ void main() {
   gl_Position = projectionMatrix * viewPosition;
   vPosition = viewPosition.xyz;
   vShadowAndFog = vec4((shadowMatrix * worldPosition).xyz, -viewPosition.z / ${(0.95 * VIEW_DISTANCE).toFixed(1)});
-  vUv = (mapTransform * vec3(uv, 1)).xy;
+  vUv = (mapTransform * vec3(MAP_COORDINATES, 1)).xy;
   vNormal = normalize(mat3(transform) * localNormal);
   computeLight(vNormal, vShadedLight, vSunlight);
 }`;
@@ -150,12 +150,13 @@ void main() {
 export function createMaterial(options: SurfaceOptions): ShaderMaterial {
   const { color = new Color(), opacity = 1, map, alphaTest = 0, vertexColors = false, flatShading = false, isModel = false, baked, focus } = options;
   if (map) Object.assign(map, { colorSpace: NoColorSpace }).updateMatrix();
+  const coordinateDefines = map?.channel ? { MAP_COORDINATES: `uv${map.channel}`, [`USE_UV${map.channel}`]: true } : { MAP_COORDINATES: "uv" };
   return new ShaderMaterial({
     vertexShader: VERTEX_SOURCE,
     fragmentShader: FRAGMENT_SOURCE,
     vertexColors,
     shadowSide: DoubleSide,
-    defines: { HAS_MAP: !!map, HAS_ALPHA_TEST: alphaTest > 0, HAS_FOCUS: !!focus, IS_FLAT: flatShading, IS_MODEL: isModel, IS_BAKED: !!baked, IS_SKINNED: !!baked?.isSkinned, IS_TINTED: !!baked?.isTinted },
+    defines: { ...coordinateDefines, HAS_MAP: !!map, HAS_ALPHA_TEST: alphaTest > 0, HAS_FOCUS: !!focus, IS_FLAT: flatShading, IS_MODEL: isModel, IS_BAKED: !!baked, IS_SKINNED: !!baked?.isSkinned, IS_TINTED: !!baked?.isTinted },
     uniforms: {
       baseColor: { value: [...color.clone().convertLinearToSRGB(), opacity] },
       horizonColor: { value: HORIZON_COLOR.clone().convertLinearToSRGB() },

@@ -1,6 +1,6 @@
 // Samples a glTF model's animations into a texture of joint matrices, so that the vertex shader
 // animates each instance, and a frame costs no script time per joint.
-import { AnimationMixer, Box3, type BufferGeometry, DataTexture, FloatType, LoopOnce, type Material, Matrix4, Mesh, type Object3D, RGBAFormat, SkinnedMesh, Vector3 } from "three";
+import { AnimationMixer, Bone, Box3, type BufferGeometry, DataTexture, FloatType, InstancedMesh, LoopOnce, type Material, Matrix4, Mesh, type Object3D, RGBAFormat, SkinnedMesh, Vector3 } from "three";
 import type { GLTF } from "three/addons/loaders/GLTFLoader.js";
 
 const SAMPLES_PER_SECOND = 60;
@@ -32,6 +32,8 @@ export interface BakedPrimitive {
   material: Material;
   isSkinned: boolean;
   firstJoint: number;
+  /** Its rest pose reverses the winding of its triangles. */
+  isMirrored: boolean;
 }
 
 export interface BakedModel {
@@ -39,9 +41,10 @@ export interface BakedModel {
   jointTexture: DataTexture;
 }
 
-// The loader removes punctuation from `name`.
+// The loader removes punctuation from `name`. A joint is preferred, because exporters give a mesh and a joint one name.
 function findNode({ nodeRows }: Rig, name: unknown): Object3D {
-  const node = [...nodeRows.keys()].find(({ userData }) => userData.name === name);
+  const nodes = [...nodeRows.keys()].filter(({ userData }) => userData.name === name);
+  const node = nodes.find((candidate) => candidate instanceof Bone) ?? nodes[0];
   if (!node) throw new Error(`the model that it is attached to has no node "${String(name)}"`);
   return node;
 }
@@ -82,6 +85,12 @@ export function bakeRig(source: GLTF, clipNames: ReadonlyMap<string, string>): R
   return { source, rowCount, clips, nodeRows, bounds };
 }
 
+// Returns one transform, unless the mesh has the extension EXT_mesh_gpu_instancing.
+function listInstances(mesh: Mesh): Matrix4[] {
+  if (!(mesh instanceof InstancedMesh)) return [new Matrix4()];
+  return Array.from({ length: mesh.count }, (_, index) => new Matrix4().fromArray(mesh.instanceMatrix.array, 16 * index));
+}
+
 /**
  * Returns the meshes of `source` as `rig` moves them. Unless `source` is the rig's own, its skins follow the
  * rig's joints of the same names, and its other meshes the node `nodeName`, without that node's scale.
@@ -90,27 +99,31 @@ export function bakeModel(source: GLTF, rig: Rig, nodeName?: string): BakedModel
   const isAttachment = nodeName !== undefined;
   const getRows = (node: Object3D) => rig.nodeRows.get(isAttachment ? findNode(rig, node.userData.name) : node) ?? new Float32Array();
   const joints: { rows: Float32Array; offset: Matrix4 }[] = [];
-  const firstJoints = new Map<object, number>(); // By skeleton, or by mesh.
-  const addJoints = (mesh: Mesh) => {
+  const firstJoints = new Map<object, number>(); // By skeleton, or by instance.
+  const addJoints = (mesh: Mesh, instance: Matrix4) => {
     if (mesh instanceof SkinnedMesh) {
       const { bones, boneInverses } = mesh.skeleton;
       return joints.push(...bones.map((bone, index) => ({ rows: getRows(bone), offset: mesh.bindMatrix.clone().premultiply(boneInverses[index] ?? new Matrix4()) })));
     }
-    if (!isAttachment) return joints.push({ rows: getRows(mesh), offset: new Matrix4() });
+    if (!isAttachment) return joints.push({ rows: getRows(mesh), offset: instance });
     const rows = rig.nodeRows.get(findNode(rig, nodeName)) ?? new Float32Array();
     const { x, y, z } = new Vector3().setFromMatrixScale(new Matrix4().fromArray(rows));
-    return joints.push({ rows, offset: new Matrix4().makeScale(1 / x, 1 / y, 1 / z).multiply(mesh.matrixWorld) });
+    return joints.push({ rows, offset: new Matrix4().makeScale(1 / x, 1 / y, 1 / z).multiply(mesh.matrixWorld).multiply(instance) });
   };
   const primitives: BakedPrimitive[] = [];
   source.scene.updateMatrixWorld();
   source.scene.traverse((node) => {
     if (!(node instanceof Mesh)) return;
     const mesh = node as Mesh;
-    const key = mesh instanceof SkinnedMesh ? mesh.skeleton : mesh;
-    const firstJoint = firstJoints.get(key) ?? joints.length;
-    if (!firstJoints.has(key)) addJoints(mesh);
-    firstJoints.set(key, firstJoint);
-    primitives.push({ geometry: mesh.geometry, material: mesh.material as Material, isSkinned: mesh instanceof SkinnedMesh, firstJoint });
+    for (const instance of listInstances(mesh)) {
+      const key = mesh instanceof SkinnedMesh ? mesh.skeleton : instance;
+      const firstJoint = firstJoints.get(key) ?? joints.length;
+      if (!firstJoints.has(key)) addJoints(mesh, instance);
+      firstJoints.set(key, firstJoint);
+      const joint = joints[firstJoint];
+      const isMirrored = joint !== undefined && new Matrix4().fromArray(joint.rows).multiply(joint.offset).determinant() < 0;
+      primitives.push({ geometry: mesh.geometry, material: mesh.material as Material, isSkinned: mesh instanceof SkinnedMesh, firstJoint, isMirrored });
+    }
   });
   if (joints.length > MAX_JOINT_COUNT) throw new Error(`it has ${joints.length} joints and unskinned meshes; the limit is ${MAX_JOINT_COUNT}`);
   if (primitives.length === 0) throw new Error("it has no triangles");

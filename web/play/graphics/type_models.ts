@@ -84,7 +84,8 @@ export class TypeModels {
     // A .gltf file's buffers and images are client files too.
     const manager = new LoadingManager().setURLModifier((uri) => {
       if (/^(blob|data):/.test(uri)) return uri;
-      const partPath = decodeURIComponent(new URL(uri, `file:///${path.split("/").map(encodeURIComponent).join("/")}`).pathname.slice(1));
+      const escapedUri = uri.replace(/%(?![\da-f]{2})|[#?]/gi, encodeURIComponent); // Some exporters escape nothing.
+      const partPath = decodeURIComponent(new URL(escapedUri, `file:///${path.split("/").map(encodeURIComponent).join("/")}`).pathname.slice(1));
       resource.hashes.set(partPath, this.#files.manifest.fileHashes.get(partPath));
       return this.#files.getUrl(partPath);
     });
