@@ -209,3 +209,36 @@ Each dropped line has a fix and a test. These have a remainder:
 Two failures of the simulator were seen with earlier versions of the fixes. Neither was traced, and the README lists both: a late private state
 with seed 830228 of `RandomFaultsAtLongRoundTripsViolateNoViewPromise`, and an object missing without the flag with seed 19 of
 `ViolateNoPromiseWithRacingUsers/2`. Both pass with the later timing.
+
+## Changes since 82638e3d
+
+A model that wrote none of them read the changes to existing tests, oracles, limits, the checker and CI since 0.6.0, apart from the game
+page's tests. The verdicts are model-labelled. It built nothing, and ran only the stage scripts, with a failing and an unfinished stage.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `paused_shard_recovers_slowly.js` | `AbandonedDialTest` replaced it, and limits no wait. | It was **weaker**. Restored unchanged. |
+| `SessionTest.ResendsLostInputs` | An action that is lost without a notice may take 1.7 s instead of 0.2 s. | **Weaker**, as the cost of [the backoff](send-once.md). New tests require a prompt repetition after a notice or a new leader. |
+| `limits.md` | `RESULT_UNAVAILABLE` behind a stopped district comes after 1 to 2 s instead of 1 s. | **Narrowed.** `promises.md` is unchanged. |
+| `MassLoginTest` | It has 242 players instead of 121, with the same relative tolerance. | Slightly **weaker**. It hides the switches at a gateway with at most 32 logins, which the former test met in a fifth of the random streams. |
+| `SimulatedViewTest.WithoutAFault…` | Its logins start after 1 s. | Slightly **weaker**. It no longer audits first frames at a cold start, which now rightly have the flag. |
+| `MigratingSessionGetsEachEventOnceAndNoGap`, `new_thread_dials_former_replicas.js`, the tests of thread counts, thread areas and writers | Deleted with their mechanisms | Justified. No test now counts a running gateway's links after all replicas have moved. |
+| `GatewayWorkersTest`, `OverloadedFeedTest`, `PeakFailureTest`, `InputScheduleTest`, `FramePlanTest` | They follow the new design, add the kill of a gateway, and excuse no switch between threads. | As strict, or stricter |
+| `HandlerWaitTest` | It replaces two scripts, with their workloads and limits. | As strict for the causes. The simulator omits the CPU time, and the command `apply`. |
+| `RandomFaultsSeedTest`, `CapacityTest` | The same seeds run in 30 groups. Over half of 20 actions must be refused, instead of one certain action. | As strict |
+| The erased phone number, the ninth character, the unnamed `on_create`, four tests of the repair | They follow the fixes. The former trimmed transfer is a passing test, and its expected failure adds a leader change. | As strict, or stricter |
+| Loans in both oracles | A changed `loan_teleport_count` counts as a teleport. | Justified, and stricter for a lost teleport. They trust that count as they trust the borrower's pose. Only the C++ oracle has tests for it. |
+| The three `*_collapse.toml` | They equal the scenarios in which the collapses were found, apart from comments. | As strict |
+| CI | It is one job graph. | No check is lost, and a failed or unfinished stage fails it. A deterministic test's timeout now limits its CPU time, with four times that on the wall clock. |
+
+No check was found to be lost between the parts of [the distributed checker](distributed-check.md), beyond those that its table lists. These gaps remain:
+
+| Subject | Gap |
+|---|---|
+| Final read | One that exceeds 5 s is skipped without a violation or a note, as in 0.6.0. So **this missing evidence passes.** |
+| Parts | Slightly **weaker** than one process for a hit on a target that was just imported, for the allowance on a level after an import, and for a body in transit at the end |
+| Agreement | The run of 10,000 players had one shard. Several shards were compared with at most 1,000 players. |
+| Sample | It is a random tenth of each cohort on each load machine, so a crowd has a tenth only on average. |
+| Gates of a lagging run | The rule does not require 1M saved changes per second per 1,000 players. Only the scenario's own criterion does, which `one_shard_10x` has. |
+| Reference counts | The simulator's run has no lag, so it qualifies. But its test is disabled, and nothing ties the counts to the players or the duration. `teleport`, and an unlisted class with under 200 inputs, are exempt. |
+| Decoding after the run | Every frame of the sample is still decoded and checked, and no latency ever included the decoding. The limits on the decode lag are **weaker** in effect with light bots: they now cover only the own group, so that figure is not comparable with 0.6.0's. |
