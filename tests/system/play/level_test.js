@@ -25,9 +25,17 @@ await test("a car drives over the bridge and up the car park while its node is k
       const player = await new PlayerPage().open(browser, city, "ada");
       const drive = (...waypoints) => player.page.evaluate(driveAlongWaypoints, { waypoints, timeoutMs: TIMEOUT_MS });
       const killOwner = async () => {
-        await player.page.locator("#kill:enabled").waitFor();
-        await player.pressKey("k");
-        await player.waitForText("#failover", /Killed.*took over.*Nothing lost/);
+        // The page kills no node while a result takes over 1.5 s, and says so until the city answers.
+        const refusal = player.page.locator("#failover li", { hasText: "Not sent" });
+        const findings = await waitUntil("the page has sent the kill", async () => {
+          await refusal.waitFor({ state: "detached" });
+          await player.page.locator("#kill:enabled").waitFor();
+          await player.pressKey("k");
+          await player.page.locator("#kill:enabled").waitFor();
+          const text = await player.page.textContent("#failover");
+          return !text.startsWith("Not sent") && text;
+        }, TIMEOUT_MS);
+        assert.match(findings, /Killed.*took over.*Nothing lost/);
       };
       await player.walkTo(847, 1193);
       await player.waitForText("#hints", "Get in");
