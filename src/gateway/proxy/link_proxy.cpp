@@ -44,8 +44,8 @@ bool LinkProxy::take_messages(UpstreamBatch& batch) {
   return std::exchange(has_urgent_message_, false) ||
          std::ranges::any_of(batch.shards, [&](const auto& entry) {
            const proto::Inputs& inputs = entry.second.inputs;
-           return has_urgent_input(inputs) ||
-                  (has_any_input(inputs) &&
+           return !inputs.inputs().empty() ||
+                  (!inputs.moves().empty() &&
                    get_feed(entry.first).move_deadlines.is_overdue(environment_.get_time()));
          });
 }

@@ -20,8 +20,10 @@ bool InputSchedule::try_start_send(proto::Inputs& inputs, Instant now) {
   const bool are_moves_due =
       now + MoveDeadlines::read_margin >= send_time_ || deadlines_.is_overdue(now);
   if (!deadlines_.is_empty()) send_time_ = deadlines_.get_send_time(now);
-  if (!has_any_input(inputs) || !(are_moves_due || is_request_due(now) || has_urgent_input(inputs)))
+  if (inputs.inputs().empty() &&
+      (inputs.moves().empty() || !(are_moves_due || is_request_due(now)))) {
     return false;
+  }
   if (!is_request_due(now)) return true;
   deadline_requests_.add_request(0);
   std::ignore = deadline_requests_.take_due_requests(now);

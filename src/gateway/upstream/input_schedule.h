@@ -6,8 +6,7 @@
 
 namespace nimbara::gateway {
 
-// Moves and keep-alives wait for the send times of MoveDeadlines, and any other input is due at
-// once.
+// Moves wait for the send times of MoveDeadlines, and any other input is due at once.
 class InputSchedule {
  public:
   void add_deadline(const proto::MoveDeadline& deadline);

@@ -15,10 +15,6 @@ constexpr Duration max_read_interval = 8ms;
 
 }  // namespace
 
-bool has_urgent_input(const proto::Inputs& inputs) {
-  return !std::ranges::all_of(inputs.inputs(), &proto::Input::has_keep_alive);
-}
-
 void MoveDeadlines::add_deadline(const proto::MoveDeadline& deadline) {
   const Duration step_duration{deadline.step_ns()};
   if (step_duration <= Duration{} || step_duration > 1s) return;

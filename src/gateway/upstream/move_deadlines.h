@@ -9,13 +9,6 @@
 
 namespace nimbara::gateway {
 
-// Returns whether `inputs` has more than moves and keep-alives, and so must not wait for a send
-// time.
-[[nodiscard]] bool has_urgent_input(const proto::Inputs& inputs);
-[[nodiscard]] inline bool has_any_input(const proto::Inputs& inputs) {
-  return !inputs.moves().empty() || !inputs.inputs().empty();
-}
-
 // Each MoveDeadline is too early by its request's queueing delay, so moves meet all recent ones.
 class MoveDeadlines {
  public:

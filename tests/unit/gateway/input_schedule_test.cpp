@@ -78,13 +78,6 @@ TEST_F(InputScheduleTest, ReadsAreFewAndOneIsJustBeforeTheDeadline) {
   EXPECT_LE(read_count, 10U);
 }
 
-TEST_F(InputScheduleTest, KeepAliveWaitsLikeAMove) {
-  add_deadline(0ms);
-  inputs.clear_moves();
-  inputs.add_inputs()->mutable_keep_alive();
-  EXPECT_EQ(send_inputs(7ms), 38ms);
-}
-
 TEST_F(InputScheduleTest, OtherInputsDoNotWait) {
   add_deadline(0ms);
   inputs.add_inputs();
