@@ -100,6 +100,7 @@ The [manual](../docs) describes the present.
 - [Dividing the city among gateways](gateway-scale-out.md)
 - [Gateway threads](gateway-threads.md)
 - [Writer threads for frames](frame-writers.md)
+- [One mirror for a gateway's threads](gateway-workers.md)
 - [What a client costs a gateway](gateway-profile.md)
 - [Action notices](action-notices.md)
 - [When a gateway reads its players](player-reads.md)

@@ -1,5 +1,7 @@
 # Writer threads for frames
 
+[One mirror with workers](gateway-workers.md) has replaced this design.
+
 ## Problem
 
 After [layered streams](layered-streams.md) and [gateway threads](gateway-threads.md), one thread encoded, encrypted and sent the frames of about 500 clients.

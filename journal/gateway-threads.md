@@ -1,5 +1,7 @@
 # Gateway threads
 
+[One mirror with workers](gateway-workers.md) has replaced this design.
+
 ## Problem
 
 In 0.4.0 a gateway had one main thread, and workers that built the frames of each round (the last commit with
