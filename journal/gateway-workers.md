@@ -53,4 +53,5 @@ That is less than the halving that this size needs. Untested remedies are two ga
 ## Wrong guesses
 
 - An overloaded worker resumed a round and took the next one in the same poll. Its timers then never ran, so it never told its clients to leave.
+- A worker without CPU time skipped whole periods of the paced departures, so some clients missed two turns. A turn now lasts three periods there: five seeds of five pass, against one before.
 - Keep-alives waited for the moves' send times, to save messages. After a change of owner the resent move then missed the successor's step, because only its keep-alive had made it urgent.

@@ -21,6 +21,7 @@ class RandomSteal {
       SimulatedHost& gateway = *city_.gateways[index];
       if (draw_fraction() < 0.1) {
         const double steal = std::min(0.6, 2 * mean_steals_[index] * draw_fraction());
+        gateway.cpu_share = 1 - steal;
         for (SimulatedHost* thread : city_.list_threads(gateway)) thread->cpu_share = 1 - steal;
       }
       const double load =

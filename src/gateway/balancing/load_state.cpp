@@ -12,7 +12,10 @@ bool LoadState::is_departure_advised(ShardId shard, ObjectId character) const {
   const std::uint64_t hash = to_number(character) * 0x9E3779B97F4A7C15U >> 32U;
   const auto period =
       static_cast<std::uint64_t>(delays.get_update_time().time_since_epoch() / departure_period);
-  return (hash * group_count >> 32U) == period % group_count;
+  // A worker that waits for a CPU sends too few frames within one period, or skips it. Longer turns
+  // overlap, so the rate of departures stays the same.
+  const std::uint64_t turn_period_count = delays.get_lateness() > departure_period / 10 ? 3 : 1;
+  return (period + group_count - (hash * group_count >> 32U)) % group_count < turn_period_count;
 }
 
 bool LoadState::decide_arrival(ShardId shard, Environment& environment, Instant now) const {

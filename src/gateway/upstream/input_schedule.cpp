@@ -17,9 +17,10 @@ void InputSchedule::add_deadline(const proto::MoveDeadline& deadline) {
 
 bool InputSchedule::try_start_send(proto::Inputs& inputs, Instant now) {
   // A worker on the main thread can't wait between its read and the send time.
-  const bool are_moves_due =
-      now + MoveDeadlines::read_margin >= send_time_ || deadlines_.is_overdue(now);
+  bool are_moves_due = now + MoveDeadlines::read_margin >= send_time_ || deadlines_.is_overdue(now);
   if (!deadlines_.is_empty()) send_time_ = deadlines_.get_send_time(now);
+  // Only the deadline itself remains, and a late wake-up would miss it.
+  are_moves_due = are_moves_due || deadlines_.is_overdue(send_time_);
   if (inputs.inputs().empty() &&
       (inputs.moves().empty() || !(are_moves_due || is_request_due(now)))) {
     return false;

@@ -41,11 +41,11 @@ TEST_F(InputScheduleTest, MovesDoNotWaitWithoutAValidDeadline) {
   EXPECT_EQ(send_inputs(7ms), 7ms);
 }
 
-TEST_F(InputScheduleTest, MovesWaitForThreeTimesBeforeTheDeadline) {
+TEST_F(InputScheduleTest, MovesWaitUntilShortlyBeforeTheDeadline) {
   add_deadline(-50ms);
   EXPECT_EQ(send_inputs(7ms), 38ms);
   EXPECT_EQ(send_inputs(39ms), 47ms);
-  EXPECT_EQ(send_inputs(48ms), 50ms);
+  EXPECT_EQ(send_inputs(48ms), 48ms);
   EXPECT_EQ(send_inputs(51ms), 51ms);
   EXPECT_EQ(send_inputs(53ms), 88ms);
 }
@@ -60,7 +60,7 @@ TEST_F(InputScheduleTest, MovesMeetEveryRecentDeadline) {
   add_deadline(50ms);
   add_deadline(30ms);
   EXPECT_EQ(send_inputs(7ms), 18ms);
-  EXPECT_EQ(send_inputs(28ms), 30ms);
+  EXPECT_EQ(send_inputs(28ms), 28ms);
   EXPECT_EQ(send_inputs(39ms), 47ms);
 }
 
