@@ -156,6 +156,7 @@ TEST(GatewayControlTest, GatewayThatAloneIsSlowLosesItsClientsWithinThreeSeconds
     gateway = city.gateways[gateway == nullptr ? 1 : 5];
     ASSERT_GT(city.count_sessions(*gateway), 0U);
     fault.apply_to(*gateway);
+    for (SimulatedHost* thread : city.list_threads(*gateway)) thread->cpu_share = fault.cpu_share;
     city.run_load(3s);
     EXPECT_EQ(city.count_sessions(*gateway), 0U) << fault;
     city.run_load(7s);
