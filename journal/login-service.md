@@ -39,7 +39,8 @@ provider's outage, and the replay of an old credential.
 The console does not know a session's claims. So admission is checked without state, but the loss of a role with claims is
 the difference between two observations, and is missed while no instance runs. Its kick waits until the former tokens have
 expired; an immediate one would let the player log in again with them. For the same reason a gateway refuses a key's
-token that has expired in the queue. Checks start at multiples of their interval, so that two instances kick at the same time.
+token that has expired while its login waited. At first only the queue counted, and an independent model tester kept a lost
+claim with a login that withheld its acknowledgements. Checks start at multiples of their interval, so that two instances kick at the same time.
 
 With the default settings and mocks on loopback, one run for each type of provider kicked a removed user after 5.9 and 10.6 s,
 and a demoted moderator after 37.8 and 42.5 s (`USE_DEFAULT_TIMES=1 node tests/system/login_service/roles_test.js`). The
@@ -50,7 +51,7 @@ request, but its cost follows the server's size, not the city's. Discord's WebSo
 the next step if a server's list takes over 10 s. An empty list counts as an error, because the bot is a member.
 
 OpenID Connect has no list, so each check spends the user's refresh token. Rotating refresh tokens can't be shared between
-instances without shared state, and work only with one.
+instances without shared state, and work only with one, until it restarts.
 
 ## A reload
 

@@ -16,7 +16,7 @@ constexpr Duration queue_proof_lifetime = 120s;
 constexpr Duration proof_check_timeout = 1s;
 // Between two comparisons of the pending request with the login's state.
 constexpr Duration request_check_interval = 100ms;
-constexpr Duration max_queue_token_lifetime = std::chrono::days(365);  // Prevents an overflow.
+constexpr Duration max_key_token_lifetime = std::chrono::days(365);  // Prevents an overflow.
 // A healthy district has saved a logout by then.
 constexpr Duration replacement_notice_delay = 2s;
 
@@ -36,7 +36,7 @@ LoginAdmission::LoginAdmission(const GatewayContext& context, const TokenClaims&
   if (claims.is_signed_by_key) {
     token_deadline_ = context.environment.get_time() +
                       std::min<Duration>(claims.expiry_time - context.environment.get_wall_time(),
-                                         max_queue_token_lifetime);
+                                         max_key_token_lifetime);
   }
   if (!hello.has_queue_proof() || state_ == State::lookup) return;
   unchecked_proof_ = hello.queue_proof();
@@ -159,11 +159,6 @@ void LoginAdmission::handle_reply(const proto::AccountReply& reply, PlayerChanne
     conflict_byte_offset_ = channel.get_sent_byte_count();
   } else if (reply.needs_no_slot() || ObjectId{reply.slot().character()} == character_) {
     state_ = State::admitted;
-    if (queue_entry_.arrival() != 0 && now >= token_deadline_) {
-      ticket_.reset();  // So the close cancels nothing, and the slot awaits the next login.
-      return channel.close_connection(CloseMessage::REASON_TOKEN_REJECTED, expired_token_reason,
-                                      /*is_token_invalid=*/true);
-    }
     ticket_ = reply.has_slot() ? std::optional(reply.slot().ticket()) : std::nullopt;
     observation_ = reply.observation();
   }

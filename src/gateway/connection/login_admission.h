@@ -30,6 +30,8 @@ class LoginAdmission {
   [[nodiscard]] const proto::ObserveShard& get_observation() const { return observation_; }
   // Writes why the login waits, if it does.
   void write_status(const GatewayContext& context, proto::FromGateway::Heartbeat& heartbeat) const;
+  // A login that has waited beyond the expiry of a key's token needs one with current claims.
+  [[nodiscard]] bool needs_new_token(Instant now) const { return now >= token_deadline_; }
   [[nodiscard]] bool has_unchecked_proof() const { return unchecked_proof_.has_value(); }
   // Returns whether the login must pass a trial, so that it may end another character's session.
   [[nodiscard]] bool needs_approval() const {
@@ -70,7 +72,6 @@ class LoginAdmission {
   State state_ = State::lookup;
   std::string account_;
   std::int32_t priority_ = 0;
-  // After it, a login that leaves the queue needs another token, whose claims are current.
   Instant token_deadline_ = Instant::max();
   bool is_privileged_ = false;
   bool may_use_reserved_slot_ = false;

@@ -217,6 +217,11 @@ void PlayerSession::advance_login(Instant now) {
 }
 
 void PlayerSession::send_login(const Object& character, bool is_trial) {
+  // The close cancels nothing, so the slot awaits the client's next login.
+  if (admission_.needs_new_token(context_.environment.get_time())) {
+    return channel_.close_connection(CloseMessage::REASON_TOKEN_REJECTED, expired_token_reason,
+                                     /*is_token_invalid=*/true);
+  }
   const std::uint64_t login_epoch = character.data->input().login_epoch();
   proto::Input::Login& login = *inputs_.make_input_writer(login_epoch).add_input().mutable_login();
   login_.write_request(character, login);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/algorithm/string/case_conv.hpp>
+
 #include "core/limits.h"
 #include "net/openssl.h"
 #include "operations/login/login_error.h"
@@ -33,6 +35,16 @@ HttpResponse make_token_response(unsigned status_code, const json& body) {
           {{"Access-Control-Allow-Origin", "*"}}};
 }
 
+// A browser's address has a host in lower case, and no default port.
+std::string normalize_page_url(std::string url) {
+  const std::size_t path_index = std::min(url.find('/', url.find("//") + 2), url.size());
+  const std::string path = path_index < url.size() ? url.substr(path_index) : "/";
+  url.resize(path_index);
+  boost::to_lower(url);
+  if (url.ends_with(url.starts_with("https") ? ":443" : ":80")) url.resize(url.rfind(':'));
+  return url + path;
+}
+
 std::int64_t count_nanoseconds(WallTime time) { return time.time_since_epoch() / 1ns; }
 
 WallTime read_wall_time(const json& value) {
@@ -56,6 +68,7 @@ LoginSite::LoginSite(Configuration configuration, KeyFiles keys)
       sealer_(keys_.load_sealing_key()),
       signing_key_(keys_.load_signing_key()) {
   if (path_prefix_ == "/") path_prefix_.clear();
+  for (std::string& url : configuration_.page_urls) url = normalize_page_url(url);
   for (const ProviderSettings& settings : configuration_.providers) {
     providers_.push_back(settings.type == ProviderSettings::Type::discord
                              ? make_discord_provider(configuration_, settings)
@@ -92,8 +105,13 @@ HttpResponse LoginSite::handle_request(const HttpRequest& request) try {
   const auto status_code = static_cast<unsigned>(error.get_status());
   if (status_code >= 500) spdlog::warn("a login failed: {}", error.what());
   if (request.is_post) return make_token_response(status_code, {{"error", error.what()}});
-  return make_page(status_code, "The login failed", error.what(),
-                   {{"Try again", configuration_.url + "/"}});
+  HttpResponse page = make_page(status_code, "The login failed", error.what(),
+                                {{"Try again", configuration_.url + "/"}});
+  // The cookies of many failed attempts would exceed the limit of a request's headers.
+  if (const std::string state = get_value(request.query, "state");
+      request.cookies.contains(get_cookie_name(state)))
+    page.headers.emplace_back("Set-Cookie", make_cookie(state, "", 0s));
+  return page;
 }
 
 HttpResponse LoginSite::start_login(const HttpRequest& request) {

@@ -192,8 +192,14 @@ class OidcProvider final : public Provider {
     if (known.refresh_token.empty()) return known;
     RoleObservation observation{.time = WallTime::clock::now()};
     const ProviderResponse response = send_refresh_token(known.refresh_token);
-    if (response.status_code != 400 || get_json_text(response.body, "error") != "invalid_grant") {
+    if (response.status_code / 100 != 4 ||
+        get_json_text(response.body, "error") != "invalid_grant") {
       response.require_success();
+      observation.refresh_token = get_json_text(response.body, "refresh_token");
+      if (observation.refresh_token.empty()) observation.refresh_token = known.refresh_token;
+      // The former token may be spent, so the new one must outlast a failure of the next requests.
+      get_role_table().merge_observation(
+          subject, {known.roles, known.time + 1ns, observation.refresh_token}, observation.time);
       json claims = json::object();
       if (response.body.contains("id_token")) {
         claims = read_id_token(response.body, std::nullopt);
@@ -201,8 +207,6 @@ class OidcProvider final : public Provider {
       }
       if (lacks_roles(claims)) add_user_info(response.body, subject, claims);
       observation.roles = read_roles(claims);
-      observation.refresh_token = get_json_text(response.body, "refresh_token");
-      if (observation.refresh_token.empty()) observation.refresh_token = known.refresh_token;
     }
     return get_role_table().merge_observation(subject, observation, WallTime::clock::now());
   }

@@ -89,7 +89,11 @@ void RoleMonitor::end_outdated_sessions(const std::stop_token& stop_token) {
       table.list_losses_before(WallTime::clock::now() - configuration_.token_lifetime - 1s);
   if (losses.empty()) return;
   std::set<std::string> subjects;
-  for (const RoleLoss& loss : losses) subjects.insert(loss.subject);
+  for (const RoleLoss& loss : losses) {
+    const auto known = table.find_observation(loss.subject);
+    if (loss.includes_claims || !known || !provider_.get_settings().is_admitted(known->roles))
+      subjects.insert(loss.subject);
+  }
   std::vector<OnlinePlayer> players = list_online_players();
   std::erase_if(players, [&](const auto& player) { return !subjects.contains(player.subject); });
   const std::set<std::string> failed_subjects =

@@ -69,7 +69,7 @@ void RoleTable::detect_loss(const std::string& subject, const RoleObservation& f
     losses_.insert({now, subject});
   for (const auto& [name, role] : settings_.roles) {
     if (!role.claims.empty() && former.roles->contains(name) && !(roles && roles->contains(name)))
-      losses_.insert({now, subject});
+      losses_.insert({now, subject, /*includes_claims=*/true});
   }
 }
 

@@ -20,6 +20,7 @@ struct RoleObservation {
 struct RoleLoss {
   WallTime time;
   std::string subject;
+  bool includes_claims = false;
   auto operator<=>(const RoleLoss&) const = default;
 };
 

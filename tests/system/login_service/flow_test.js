@@ -68,7 +68,8 @@ for (const type of ["discord", "sso"]) {
 
     // PKCE binds the code to the attempt of its own browser.
     assertRefusal(await victim.sendRequest(replaceParameter(victimUrl, "code", otherUrl.searchParams.get("code"))), 400, /refused the code/);
-    forger.cookies.set(getCookieName(victimUrl), cookie);
+    assert.equal(victim.cookies.has(getCookieName(victimUrl)), false);
+    for (const agent of [victim, forger]) agent.cookies.set(getCookieName(victimUrl), cookie);
     assert.equal((await victim.sendRequest(victimUrl)).status, 303);
     assertRefusal(await victim.sendRequest(victimUrl), 400, /has not begun/);
     assertRefusal(await forger.sendRequest(victimUrl, services.addresses[1]), 400, /refused the code/);

@@ -55,7 +55,7 @@ TEST_F(RoleTableTest, OnlyAdmissionAndClaimsCountAsALoss) {
   merge_roles("ada", {"resident", "chief", "donor"}, 11);
   EXPECT_THAT(list_losses(), IsEmpty());
   merge_roles("ada", {"resident", "donor"}, 12);
-  EXPECT_THAT(list_losses(), ElementsAre(RoleLoss{now_, "ada"}));
+  EXPECT_THAT(list_losses(), ElementsAre(RoleLoss{now_, "ada", true}));
   EXPECT_THAT(table_.list_losses_before(now_), IsEmpty());
 }
 
