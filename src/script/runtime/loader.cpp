@@ -183,11 +183,15 @@ std::vector<LoadError> validate_scripts(proto::Content& content,
   HandlerTable handlers;
   std::vector<LoadError> errors =
       load_scripts(sandbox, handlers, game::Content(content), load_budget);
+  const auto count_unnamed_create_handlers = [&](const std::string& type_name) {
+    if (create_handler_counts == nullptr) return;
+    create_handler_counts->emplace(
+        type_name, std::ranges::count(handlers.find(HandlerType::create, type_name), "",
+                                      &Handler::creation_name));
+  };
+  count_unnamed_create_handlers(std::string(game::character_type_name));  // It may be undeclared.
   for (proto::TypeDefinition& type : *content.mutable_types()) {
-    if (create_handler_counts != nullptr)
-      create_handler_counts->emplace(
-          type.name(), std::ranges::count(handlers.find(HandlerType::create, type.name()), "",
-                                          &Handler::creation_name));
+    count_unnamed_create_handlers(type.name());
     std::set<std::uint32_t> versions;
     for (const Handler& migration : handlers.find(HandlerType::migration, type.name()))
       versions.insert(migration.version);
