@@ -84,6 +84,7 @@ void KeyFiles::add_key() const {
   }
   if (!fs::exists(sealing_file_))
     replace_file(sealing_file_, net::draw_random_hex(sealing_key_byte_count) + "\n", 0600);
+  fs::permissions(directory_, fs::perms::owner_all);  // It also has the providers' secrets.
   if (!fs::exists(next_file_)) replace_file(next_file_, SigningKey::generate_pem(), 0600);
   const std::string pem = load_key(next_file_).get_public_key().format_pem();
   if (public_text.find(pem) == std::string::npos)
