@@ -212,8 +212,8 @@ with seed 830228 of `RandomFaultsAtLongRoundTripsViolateNoViewPromise`, and an o
 
 ## Changes since 82638e3d
 
-A model that wrote none of them read the changes to existing tests, oracles, limits, the checker and CI since 0.6.0, apart from the game
-page's tests. The verdicts are model-labelled. It built nothing, and ran only the stage scripts, with a failing and an unfinished stage.
+A model that wrote none of them read the changes to existing tests, oracles, limits, the checker and CI from 0.6.0 to 5e2cb2e4, apart from those
+for the game page's new interface. The verdicts are model-labelled. It built nothing, and ran only the stage scripts, with a failing and an unfinished stage.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -224,6 +224,8 @@ page's tests. The verdicts are model-labelled. It built nothing, and ran only th
 | `SimulatedViewTest.WithoutAFault…` | Its logins start after 1 s. | Slightly **weaker**. It no longer audits first frames at a cold start, which now rightly have the flag. |
 | `MigratingSessionGetsEachEventOnceAndNoGap`, `new_thread_dials_former_replicas.js`, the tests of thread counts, thread areas and writers | Deleted with their mechanisms | Justified. No test now counts a running gateway's links after all replicas have moved. |
 | `GatewayWorkersTest`, `OverloadedFeedTest`, `PeakFailureTest`, `InputScheduleTest`, `FramePlanTest` | They follow the new design, add the kill of a gateway, and excuse no switch between threads. | As strict, or stricter |
+| `GatewayThatAloneIsSlowLosesItsClientsWithinThreeSeconds` | It failed, and its steal now slows every thread instead of the main thread. | Slightly **weaker**. It no longer requires that clients leave when only the main thread is slow. `ClientsLeaveAGatewayWhoseMainThreadHangs` has only a hang. |
+| `level_test.js` | It presses the kill key again after "Not sent". | Slightly **weaker**. It hides a result that takes over 1.5 s before the kill. |
 | `HandlerWaitTest` | It replaces two scripts, with their workloads and limits. | As strict for the causes. The simulator omits the CPU time, and the command `apply`. |
 | `RandomFaultsSeedTest`, `CapacityTest` | The same seeds run in 30 groups. Over half of 20 actions must be refused, instead of one certain action. | As strict |
 | The erased phone number, the ninth character, the unnamed `on_create`, four tests of the repair | They follow the fixes. The former trimmed transfer is a passing test, and its expected failure adds a leader change. | As strict, or stricter |
