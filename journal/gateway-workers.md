@@ -47,7 +47,7 @@ These changes followed. Locally, with 800 dispersed players and 98,000 NPCs, the
 | A busy main thread starts no extra rounds | Reasoned: each costs a version. |
 | Prefetching across slices and tiles | No gain was measurable; the samples moved to the prefetches. |
 
-That is less than the halving that this size needs. Untested remedies are two gateway processes per machine, and steps written straight into the next version, which would save two of a row's three misses in tiles.
+That is less than the halving that this size needs: [the next runs](where-the-time-goes.md#a-cheaper-mirror-thread) had a p99 of 143 and 182 ms, against 128 for 0.6.0. Untested remedies are two gateway processes per machine, and steps written straight into the next version, which would save two of a row's three misses in tiles.
 `MALLOC_CONF=thp:always` took another 16% of the samples in one local run, which is within that machine's noise.
 
 ## Wrong guesses

@@ -94,4 +94,4 @@ They were not traced. These cases can still lose a step:
 - A handoff lets one partition's step overwrite another's unsent one, and the scheduler compares only the steps of one partition.
 - A partition round has no tile updates, so a burst of five steps exceeds the mid tier's interval.
 
-That the misses with 10,000 players have the same causes is likely, given their steal of 34 to 41%, but that size was not run.
+The guess that the misses with 10,000 players have the same causes was wrong: [0.3 to 0.4% remain there](where-the-time-goes.md#what-stands-in-the-way).

@@ -165,3 +165,47 @@ Eight workers on eight vCPUs also waited for each other and for the tunnel. Late
 
 **Question.** Is the city as fast as 0.6.0 again after 67617d87 and f3138c99, which shorten the mirror thread's work and default to one worker per two CPUs? The series is
 82f2972a, 0.6.0 and 82f2972a on one shard, and then 82f2972a on four, with seeds 9207 to 9210, on new machines of the same sizes.
+
+**No.** It is close on calm machines, and only the logins, the switches and the leader's packets are better. The load lasted 60 s. All four runs fail, and none lost a transaction.
+
+| In the order of the runs | 82f2972a | 0.6.0 | 82f2972a | 82f2972a, 4 shards |
+|---|---|---|---|---|
+| Seed; the leader's machine | 9207; 0 | 9208; 2 | 9209; 0 | 9210; 0, for all four |
+| Steal: leader; gateways | 3%; 6% | 3%; 7% | 5%; 10% | 4%; 12% |
+| Observer p99 of the worst class, ms; times the limit | 143; 2.3 | 128; 2.1 | 182; 3.0 | 383; 6.3 |
+| The moves' median, ms | 75 | 72 | 89 | 77 |
+| Login p99, s | **3.4** | 7.4 | **2.4** | **3.6** |
+| View completeness; lowest clock rate | 0.9959; 0.993 | 0.9950; 0.995 | 0.9970; 0.994 | 0.982; 0.971 |
+| Longest stall, ms | 2,267 | 512 | 541 | 802 |
+| Switches per 100 players and minute | 26 | 61 | 18 | 21 |
+| Bots' lag p99, ms | 3.0 | 1.7 | 8.3 | 5.1 |
+| An action to its node: median; p99, ms | 12; 41 | 13; 38 | 15; 57 | 13; 81 |
+| `step` | 3.5; 14 | 3.6; 10 | 4.0; 13 | 3.8; 16 |
+| `commit` | 8.9; 22 | 7.3; 18 | 11; 28 | 5.3; 23 |
+| `frame_wait` | 13; 30 | 8.4; 18 | 15; 35 | 13; 66 |
+| `frame_round` | 6.5; 21 | 6.1; 30 | 7.7; 26 | 9.5; 35 |
+| A frame to its client | 4.3; 19 | 4.1; 14 | 5.3; 28 | 4.7; 27 |
+| Half, 90% and all nodes have finished the median slot, ms | 2.6, 3.8, 4.4 | 2.0, 3.7, 4.3 | 2.4, 3.5, 4.0 | 2.5, 4.2, 5.2 |
+| The last leader has | 19 | 15 | 23 | 17 |
+| Half, 90% and all gateways have | 31, 44, 52 | 28, 40, 50 | 39, 56, 66 | 36, 69, 90 |
+| Gateways' cores: user; kernel; waiting for a CPU | 14.3; 3.8; 2.7 | 12.5; 4.5; 3.7 | 16.6; 4.6; 3.6 | 19.9; 5.0; 5.3 |
+| Their busiest thread; idle share | 0.66; 55% | 0.60; 55% | 0.75; 48% | 0.79; 43% |
+| Leaders' cores; busiest apply thread; disk | 1.4; 0.66; 17% | 1.2; 0.52; 15% | 1.5; 0.71; 18% | 2.4; 0.43; 15% |
+| Leaders' packets per second | 13,800 | 21,500 | 13,900 | 26,400 |
+| Cores of the followers; of the nodes | 1.1; 2.5 | 1.1; 2.5 | 1.0; 2.4 | 1.8; 2.6 |
+| From the start to the verdict, s | 242 | 372 | 256 | 179 |
+
+The new runs' p99 includes the bound of the clock error, and 0.6.0's does not. In the first run, the stall of 2.3 s and the listed absences from views, of 51, hit clients of one load machine,
+so that machine or its link is the probable cause.
+
+### What stands in the way
+
+- **The machines wait for two serial threads.** After the last node's step, the leader's apply thread needs 15 to 19 ms, and a gateway's mirror thread applies the same rows again before its first frame.
+  Both have flat profiles of cache misses, for rows of which 99.8% keep their velocity. With four shards `commit` halves, and the p99 is still worse, so the gateways come first.
+- **The last gateways have more work or a slower machine.** In the third run, two with 30% steal were last in 65% of the slots, and two of the plaza's, with 67 and 99 MB/s, in 23%.
+  A slow gateway sheds its clients, yet its mirror thread stays at 0.4 to 0.6 core, and its neighbours' are the busiest.
+- **The guess that late steps explain the missed updates was wrong.** The remedies hold 0.9994 under stops of 80 ms, but here 0.3 to 0.4% are still missed. In both runs on one shard,
+  650,000 to 700,000 misses are of the mid tier, and of objects with two steps within half a slot; the near tier has only 12,000 to 15,000 such misses. That count did not follow the steal.
+  The NPCs' early step may be involved, but that was not traced.
+- **The new leader may cost more than 0.6.0's:** 0.66 to 0.71 core against 0.52. It ran on another machine, and in the previous series both took 0.7.
+- **No lagging run would count.** Each had only 70 to 74% of the reference's door toggles, and 89 to 95% of its releases. The reference is from the simulator.
