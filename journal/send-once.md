@@ -38,6 +38,8 @@ The first three options were rejected by reading the code, and not built.
 
 A hold therefore still ends without a change, after 25 to 500 ms: a long wait makes about two attempts per second, not one in all. An owner keeps the order for a loan for that long too.
 
+At first only the node started a probe of the city, once a blocked request was 200 ms old. A handler fetches its objects serially, each with a new request, so an invoke for 40 characters behind a stopped former district took over 10 s or ended as `UNAVAILABLE` (0.6.0: 2.5 s). Now the leader at which a first attempt ends at an unreachable shard probes at once, and the invoke takes 0.5 to 0.6 s. Probes with every blocked attempt would multiply the requests for a stopped shard by the shard count.
+
 ## Gains
 
 These are messages per second to all leaders, over the whole load. "After" has only the changes of this entry, without the cache and without the leader's budget for requests.

@@ -130,10 +130,7 @@ void TargetResolver::handle_request(SessionId requester, const proto::TargetRequ
   const ObjectId target{request.target()};
   const ObjectLocation location = locations_.locate_object(target);
   if (!location.shard || location.shard == get_own_shard()) return handle_query(std::move(query));
-  std::vector<ShardId> shards =
-      request.probes_city()
-          ? find_nearby_districts(*authority_.get_metadata().definition, whole_area, 0)
-          : find_neighbours(*actor);
+  std::vector<ShardId> shards = request.probes_city() ? list_all_shards() : find_neighbours(*actor);
   std::erase(shards, *location.shard);
   send_probes(query, shards);
   const bool is_cached = location.shard != authority_.locate_object(target).shard;
@@ -284,6 +281,12 @@ void TargetResolver::route_query(proto::TargetQuery query) {
           (query.recalled_root() != 0 && !links_.is_unreachable(*location.shard))
       ? send_query(*location.shard, query)
       : hold_query(query, id, location.shard);
+  // The target may have left that shard. A handler fetches its objects serially, so the node's
+  // delay before its first probe of the city would recur for each of them.
+  if (query.request().attempt() == 1 && query.recalled_root() == 0 &&
+      links_.is_unreachable(*location.shard)) {
+    send_probes(query, list_all_shards());
+  }
   if (links_.is_stopped(*location.shard)) report_stopped_shard(query, *location.shard);
 }
 
@@ -360,6 +363,10 @@ std::vector<ShardId> TargetResolver::find_neighbours(const Object& actor) const 
       definition, {position.x, position.y, position.x, position.y}, district_margin);
   std::erase(shards, ShardId{definition.shard()});
   return shards;
+}
+
+std::vector<ShardId> TargetResolver::list_all_shards() const {
+  return find_nearby_districts(*authority_.get_metadata().definition, whole_area, 0);
 }
 
 void TargetResolver::send_probes(proto::TargetQuery query, std::span<const ShardId> shards) {

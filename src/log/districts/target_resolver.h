@@ -73,6 +73,7 @@ class TargetResolver {
   [[nodiscard]] proto::TargetParty describe_party(const Object& root) const;
   // Returns the other shards that may have an object near `actor`.
   [[nodiscard]] std::vector<ShardId> find_neighbours(const Object& actor) const;
+  [[nodiscard]] std::vector<ShardId> list_all_shards() const;
   void send_probes(proto::TargetQuery query, std::span<const ShardId> shards);
   void resolve_query(const proto::TargetQuery& query, const Object& target);
   // Asks the borrower of `target` to return it, if the query's request is older than its own.

@@ -207,5 +207,47 @@ TEST_F(OutageTest, ActionsOfALentCharacterTimeOutTogetherAndTheLoanStays) {
   EXPECT_EQ(run_action(sender_, recipient_, "remote_pay { amount: 100 }"), proto::RESULT_OK);
 }
 
+// Each test's actor is in the shard of its parameter. The tombstones of all payees lead from shard
+// 0 through shard 1 to shard 3.
+class StoppedFormerShardTest : public testing::TestWithParam<std::uint32_t>,
+                               protected DistrictCity {};
+
+TEST_P(StoppedFormerShardTest, HandlerFetchesEachObjectWithoutAProbeDelay) {
+  constexpr int payee_count = 20;
+  set_content(script::make_content(R"(
+    nimbara.define_action('pay_all', function(_, payees)
+      for _, payee in ipairs(payees) do nimbara.mint_money(payee, 50) end
+    end))"));
+  const ObjectId actor =
+      add_character(GetParam(), GetParam() == 0 ? make_pose(500, 500) : make_pose(500, 1500));
+  std::vector<ObjectId> payees;
+  std::string arguments;
+  for (int index = 0; index < payee_count; ++index) {
+    payees.push_back(add_character(0, make_pose(500, 500)));
+    arguments += fmt::format("elements {{ object: {} }} ", to_number(payees.back()));
+  }
+  start_city();
+  for (const double y_m : {500, 1500}) {
+    const Vector3 position = make_pose(1500, y_m).position;
+    const std::string teleport =
+        fmt::format("teleport {{ position {{ x: {} y: {} }} }}", position.x, position.y);
+    for (const ObjectId payee : payees)
+      ASSERT_EQ(run_action(payee, {}, teleport), proto::RESULT_OK);
+    cluster.run_for(1s);
+  }
+  stop_shard(1);
+  cluster.run_for(7s);
+
+  get_driver().queue_action(
+      actor, script::make_script_action("pay_all", {}, fmt::format("list {{ {} }}", arguments)));
+  cluster.run_for(payee_count * 100ms);
+
+  EXPECT_THAT(get_driver().get_results(actor), ElementsAre(proto::RESULT_OK));
+  wait_until([&] { return find_object(payees.back())->data->balance() == 150; }, 5s);
+  EXPECT_THAT(rejections, IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(ActorShards, StoppedFormerShardTest, testing::Values(0U, 2U));
+
 }  // namespace
 }  // namespace nimbara
