@@ -205,6 +205,11 @@ bool FramePublisher::can_send_welcome(const Object& character) const {
 std::optional<FramePlan> FramePublisher::plan_frame(const Round& round, const Object& character,
                                                     Instant now) {
   const bool is_congested = channel_.is_congested();
+  // After a teleport. A frame could otherwise show an object that the next one removes.
+  if (!is_congested && subscription_.has_unconfirmed_objects(*viewpoint_)) {
+    view_phase_ -= round.new_slot_count;
+    return FramePlan{.is_throttled = true};
+  }
   if (!is_congested && channel_.has_bandwidth(now)) {
     if (round.type == Round::Type::early) early_slot_ = round.slot;
     const ViewPolicy& policy = context_.definition.get_policy();

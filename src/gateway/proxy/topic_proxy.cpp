@@ -39,8 +39,16 @@ void TopicProxy::take_changes(UpstreamBatch& batch) {
 
 void TopicProxy::handle_report(const TopicReport& report) {
   const auto position = entries_.find(report.topic);
-  if (position != entries_.end() && position->second.number == report.number)
-    set_route(report.topic, position->second, report.route);
+  if (position == entries_.end() || position->second.number != report.number) return;
+  position->second.has_report = true;
+  set_route(report.topic, position->second, report.route);
+}
+
+// A topic without a shard gets no report.
+bool TopicProxy::is_topic_unconfirmed(const Topic& topic) const {
+  const auto position = entries_.find(topic);
+  return position != entries_.end() && !position->second.has_report &&
+         !position->second.route.shards.empty();
 }
 
 bool TopicProxy::is_topic_ready(const Topic& topic) const {

@@ -28,6 +28,8 @@ class TopicProxy {
 
   // Returns whether the mirror has the topic's objects. A cell doesn't wait for a stalled shard.
   [[nodiscard]] bool is_topic_ready(const Topic& topic) const;
+  // Returns whether the main thread has yet to report this worker's addition of the topic.
+  [[nodiscard]] bool is_topic_unconfirmed(const Topic& topic) const;
   // Requires an added topic.
   [[nodiscard]] const TopicRoute& get_route(const Topic& topic) const {
     return entries_.at(topic).route;
@@ -46,6 +48,7 @@ class TopicProxy {
     std::uint64_t number = 0;  // That of its TopicAddition; 0 until take_changes.
     std::optional<ShardId> likely_shard;
     TopicRoute route;  // A prediction until the first report.
+    bool has_report = false;
   };
   struct TopicHash {
     [[nodiscard]] std::size_t operator()(const Topic& topic) const {

@@ -104,6 +104,26 @@ std::vector<ShardId> ViewSubscription::list_awaited_shards(const Pose& viewer) {
   return shards;
 }
 
+bool ViewSubscription::has_unconfirmed_objects(const Object& viewer) const {
+  if (are_cells_answered_) return false;
+  TileProxy& proxy = world_.get_tiles();
+  const Vector3 center = to_view_units(viewer.pose.position);
+  std::vector<Tile*> tiles;
+  proxy.collect_tiles(/*is_coarse=*/false, viewer.pose.instance, center,
+                      static_cast<float>(policy_.mid.entry_radius), tiles);
+  proxy.collect_tiles(/*is_coarse=*/true, viewer.pose.instance, center,
+                      static_cast<float>(policy_.far.entry_radius), tiles);
+  const Tile* own_tile = proxy.find_location(viewer.id).tile;
+  return std::ranges::any_of(tiles, [&](const Tile* tile) {
+    const auto& [cell, is_coarse] = tile->key;
+    const int shift = (is_coarse ? coarse_cell_shift : fine_cell_shift) - tile_shift;
+    return (tile != own_tile || tile->object_count > 1) &&
+           world_.get_topics().is_topic_unconfirmed(
+               {is_coarse ? proto::LAYER_COARSE : proto::LAYER_FINE,
+                Cell{cell.instance, cell.x >> shift, cell.y >> shift}});
+  });
+}
+
 void ViewSubscription::collect_shards() {
   shards_ = {character_shard_};
   for (const Topic& cell : cells_.get_topics()) {

@@ -48,6 +48,9 @@ class ViewSubscription {
   }
   // Returns the shards that have yet to answer a cell within the entry radius of `viewer`.
   [[nodiscard]] std::vector<ShardId> list_awaited_shards(const Pose& viewer);
+  // Returns whether the mirror has another object near `viewer` in a cell whose addition the main
+  // thread has yet to confirm. The end of an earlier subscription may still remove that object.
+  [[nodiscard]] bool has_unconfirmed_objects(const Object& viewer) const;
   // Returns the ascending shards that may have objects of the view, the character's included.
   [[nodiscard]] std::span<const ShardId> get_shards() const { return shards_; }
   // Returns whether the view may have objects that `shard` has in `area`.
