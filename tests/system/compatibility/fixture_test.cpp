@@ -57,6 +57,17 @@ proto::ShardState clear_ownership(proto::ShardState state) {
   return state;
 }
 
+// Removes the user rows that `recorded` lacks. A new leader gives a row to each user without one,
+// in a background pass of which the checkpoint may contain any part.
+proto::ShardState remove_added_users(proto::ShardState state, const proto::ShardState& recorded) {
+  auto& rows = *state.mutable_users();
+  const auto is_added = [&](const std::string& row) {
+    return std::ranges::find(recorded.users(), row) == recorded.users().end();
+  };
+  rows.erase(std::remove_if(rows.begin(), rows.end(), is_added), rows.end());
+  return state;
+}
+
 void expect_equal_messages(const google::protobuf::Message& expected,
                            const google::protobuf::Message& actual) {
   std::string differences;
@@ -179,7 +190,8 @@ TEST_P(DataDirectoryFixtureTest, ReplicaRecoversTheRecordedState) {
 
   const proto::ShardState actual = fixture_.recover_state(GetParam().second);
 
-  expect_equal_messages(clear_ownership(expected), clear_ownership(actual));
+  expect_equal_messages(clear_ownership(expected),
+                        clear_ownership(remove_added_users(actual, expected)));
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, DataDirectoryFixtureTest,
