@@ -16,12 +16,13 @@ const TIMES = process.env.USE_DEFAULT_TIMES ? "" : SHORT_TIMES;
 
 const requireSession = async (client) => assert.ok((await client.actions.chat("hello")).isOk);
 
-async function startCity(context, type, { instanceCount, providerSettings, tables } = {}) {
+// `initialRoles` is by user, and defaults to all roles. A later removal of the moderator role schedules a kick.
+async function startCity(context, type, { instanceCount, providerSettings, tables, initialRoles = {} } = {}) {
   const cluster = await startCluster(context, { hasConsole: true, script: SCRIPT, tables });
   const services = new LoginServices();
   const server = await startServer(context, type === "discord" ? DiscordMock : OidcServer);
   server.configureClient?.(`${services.url}/callback/sso`, providerSettings);
-  for (const user of ["100", "101", "102", "103"]) server.users.set(user, [ROLES.citizen, ROLES.moderator, ROLES.donor]);
+  for (const user of ["100", "101", "102", "103"]) server.users.set(user, initialRoles[user] ?? [ROLES.citizen, ROLES.moderator, ROLES.donor]);
   // Discord's instances use the documented scope, and the others the console's local file.
   cluster.writeFiles({ console_token: await requireCommand("staff", "add", "login", cluster.directory, "--role", "integration", "--endpoints", "players,kick") });
   const console = type === "discord" ? `[console]\nurl = "http://${cluster.consoleAddress}"\ntoken_file = "console_token"\n` : "";
@@ -94,8 +95,8 @@ test("one instance follows a provider that rotates refresh tokens", async (conte
 });
 
 test("roles order the queue, and a login leaves it with the user's present roles", async (context) => {
-  const { server, services } = await startCity(context, "discord", { tables: "[players]\nmax_player_count = 1" });
-  server.users.set("100", [ROLES.citizen]).set("101", [ROLES.citizen]).set("102", [ROLES.citizen, ROLES.donor]);
+  const initialRoles = { 100: [ROLES.citizen], 101: [ROLES.citizen], 102: [ROLES.citizen, ROLES.donor] };
+  const { server, services } = await startCity(context, "discord", { tables: "[players]\nmax_player_count = 1", initialRoles });
   const first = await services.connectClient("100");
   const positions = {};
   const queueUser = async (user) => {
@@ -107,8 +108,12 @@ test("roles order the queue, and a login leaves it with the user's present roles
   await waitUntil("the queue is ordered by priority", () => positions[103] === 1 && positions[102] === 2 && positions[101] === 3);
 
   server.users.set("103", [ROLES.citizen]);
-  await waitUntil("the role is removed", async () => !decodeClaims((await services.requestToken(moderator.credential)).token).is_moderator);
-  await sleep(7_000); // The former token expires, and its kick finds no session.
+  for (const index of [0, 1]) {
+    await waitUntil("the role is removed", async () => !decodeClaims((await services.requestToken(moderator.credential, index)).token).is_moderator);
+  }
+  // The former token expires after 5 s. Each instance's kick begins after 6 to 7 s, and must find no session.
+  await sleep(10_000);
+  assert.deepEqual([first, moderator].map((client) => client.isLoggedIn), [true, false]);
   await first.logout();
   await moderator.ready;
   assert.equal(moderator.privateState.balance, 501);
@@ -118,8 +123,8 @@ test("roles order the queue, and a login leaves it with the user's present roles
 });
 
 test("staff enter a full city", async (context) => {
-  const { server, services } = await startCity(context, "discord", { tables: "[players]\nmax_player_count = 2\nreserved_slot_count = 1" });
-  server.users.set("100", [ROLES.citizen]).set("101", [ROLES.citizen, ROLES.donor]);
+  const initialRoles = { 100: [ROLES.citizen], 101: [ROLES.citizen, ROLES.donor] };
+  const { services } = await startCity(context, "discord", { tables: "[players]\nmax_player_count = 2\nreserved_slot_count = 1", initialRoles });
   const player = await services.connectClient("100");
   let position;
   const donor = await services.startClient("101", { onQueue: (status) => (position = status.position) });
