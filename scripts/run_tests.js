@@ -28,7 +28,7 @@ function runCtest() {
  */
 function readResults(names) {
   const report = fs.readFileSync(`${outputDirectory}/results.xml`, "utf8");
-  const entities = { "&amp;": "&", "&lt;": "<", "&gt;": ">", "&quot;": '"' };
+  const entities = { "&amp;": "&", "&lt;": "<", "&gt;": ">", "&quot;": '"', "&apos;": "'" };
   const pattern = /<testcase name="([^"]*)" [^>]*time="([^"]*)" status="(\w+)">\s*(<skipped message="SKIP_)?/g;
   const results = new Map();
   for (const [, escapedName, durationS, status, skipMessage] of report.matchAll(pattern)) {
