@@ -187,3 +187,12 @@ a race report of a passing test.
 
 Three scripts whose verdicts depended on the load became `HandlerWaitTest` and `AbandonedDialTest`. Each fails without its fix.
 `paused_shard_recovers_slowly.js` is back, because `AbandonedDialTest` does not limit the wait after a pause.
+
+### The first whole run of the job graph
+
+8e465851 took **26.5 minutes** in a fresh clone on 32 idle cores, with most objects and 1,137 of 1,425 clang-tidy results cached, so the 25 minutes are missed. A run from an empty cache was not timed.
+The builds ended after 2.5 minutes, and the timing tests after 7.7. The system tests then took 17.7 minutes and the deterministic ones 18.8; one failed test hung for 15 of them. Three of 9,126 cases failed,
+from races in two tests, and the summary counted 32 more as failed because their names have an apostrophe.
+
+An earlier run beside other checkouts' builds showed two faults of the graph. The fuzzer's build rewrote the TypeScript client while tests imported it, so the client is now built before them.
+And stages at idle priority hold job slots while they wait for a CPU, which starves other checkouts' compilers; that remains.

@@ -244,3 +244,10 @@ No check was found to be lost between the parts of [the distributed checker](dis
 | Gates of a lagging run | The rule does not require 1M saved changes per second per 1,000 players. Only the scenario's own criterion does, which `one_shard_10x` has. |
 | Reference counts | The simulator's run has no lag, so it qualifies. But its test is disabled, and nothing ties the counts to the players or the duration. `teleport`, and an unlisted class with under 200 inputs, are exempt. |
 | Decoding after the run | Every frame of the sample is still decoded and checked, and no latency ever included the decoding. The limits on the decode lag are **weaker** in effect with light bots: they now cover only the own group, so that figure is not comparable with 0.6.0's. |
+
+### Two tests that the whole CI run found outdated
+
+| Test | Change | Verdict (model-labelled) |
+|---|---|---|
+| `ReplicaRecoversTheRecordedState` (22cbdc2f) | It ignores user rows that the new leader adds. | Justified. A missing or changed row still fails, but a wrong added row would not. |
+| `roles_test.js` (a51101f7) | Roles are set before the service starts, and the test waits 10 s instead of 7 for a kick that must not happen. | Stricter: it also asserts that the queue has not advanced. |

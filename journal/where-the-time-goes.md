@@ -209,3 +209,20 @@ so that machine or its link is the probable cause.
   The NPCs' early step may be involved, but that was not traced.
 - **The new leader may cost more than 0.6.0's:** 0.66 to 0.71 core against 0.52. It ran on another machine, and in the previous series both took 0.7.
 - **No lagging run would count.** Each had only 70 to 74% of the reference's door toggles, and 89 to 95% of its releases. The reference is from the simulator.
+
+## The festival after these changes
+
+8e465851 alternated with 0.6.0 on an idle machine with 32 vCPUs; [the manual](../docs/performance.md#the-festival) has the table. The steady p99 of the worst class was
+**151**, 67 and 96 ms, against 69, 70 and 70, so one run failed. The servers took 24% more CPU and 43% more memory, and a killed gateway stalled its players for 183 to 212 ms instead of 265 to 343.
+
+Those runs did not print their classes. A fourth run repeated the failed seed, 9501, and passed with 60 to 65 ms in every class, so **the tail is intermittent, and was not traced.** Three classes have only 200
+to 500 samples, so a few late actions decide their p99. The holds of 25 ms and the fallback of 250 ms for [requests that are sent once](send-once.md) are the first suspects.
+
+| The fourth run, ms after the slot's start: median slot; p99 | Half | The last |
+|---|---|---|
+| Nodes | 0.6; 1.0 | 1.4; 2.7 |
+| The leader | | 3.9; 6.3 |
+| Gateways | 16.2; 22.6 | 18.7; 25.5 |
+
+The limit there is 52 ms. The workers took 1.5 cores and the mirror threads 0.3. The gateways also spent 0.7 core waiting for a CPU although 83% of their CPUs' time was idle, and a worker's round began after a median
+of 3.4 ms, and 10.5 at the p99. So workers that wake together probably share a CPU, which would explain why seven of them don't shorten the slot much.
