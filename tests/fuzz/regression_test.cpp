@@ -41,6 +41,12 @@ TEST(FuzzRegressionTest, CheckpointLoadsAfterARecordWithTheHighestWorldTime) {
   EXPECT_TRUE(get_target("record").run_input({step, next_step}));
 }
 
+TEST(FuzzRegressionTest, CheckpointKeepsAWorldFieldOfVersionZero) {
+  const Step step = make_step<proto::Record>(0, "merge_world_fields { fields { name: 'a' } }");
+  const Step next_step = make_step<proto::Record>(0, "reserve_world_field_version { version: 1 }");
+  EXPECT_TRUE(get_target("record").run_input({step, next_step}));
+}
+
 TEST(FuzzRegressionTest, BackupWithAnEndTimeOutOfRangeIsRefused) {
   const auto is_accepted = [](const std::string& time_us) {
     return get_target("backup").run_input({make_step<proto::BackupManifest>(

@@ -111,7 +111,7 @@ proto::ShardState AuthoritySnapshot::to_packed_proto() const {
   }
   if (metadata.lineage.leader_term() != 0) *state.mutable_lineage() = metadata.lineage;
   store_transfer_state(metadata.transfers, state);
-  if (metadata.world_fields.get_highest_version() != 0)
+  if (!metadata.world_fields.is_empty() || metadata.world_fields.get_highest_version() != 0)
     *state.mutable_world_fields() = metadata.world_fields.to_proto();
   for (const ObjectId character : metadata.player_slots.collect_sorted_ids()) {
     proto::PlayerSlot& slot = *state.add_player_slots();
