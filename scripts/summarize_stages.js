@@ -41,6 +41,13 @@ for (const { name, failedTests } of failedStages) {
           .concat(errors.filter((line) => line.includes("reported a data race")))
       : (errors.length > 0 ? errors : lines).slice(-MAX_LOG_LINE_COUNT);
   for (const line of details) console.log(`  ${line}`);
+  // ctest prints a failed test's output after its status line. The logs may not outlive the run.
+  for (const [index, line] of lines.entries()) {
+    if (!/^ *\d+\/\d+ Test +#.*\*\*\*(?!Skipped|Not Run \(Disabled)/.test(line)) continue;
+    const endIndex = lines.findIndex((other, otherIndex) => otherIndex > index && /^ *(Start +\d+:|\d+\/\d+ Test +#)/.test(other));
+    const output = lines.slice(index + 1, endIndex < 0 ? undefined : endIndex).slice(-MAX_LOG_LINE_COUNT);
+    console.log([line, ...output].join("\n    "));
+  }
 }
 
 /** @type {(name: string, start: string, duration: string, result: string) => void} */
