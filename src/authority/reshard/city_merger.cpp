@@ -84,6 +84,7 @@ class CityMerger {
     // Only shard 0, which is never retired, has these.
     *own.mutable_player_slots() = state.player_slots();
     *own.mutable_row_pages() = state.row_pages();
+    *own.mutable_console_pages() = state.console_pages();
   }
 
   void add_object(const proto::Object& message, bool is_live_root) {

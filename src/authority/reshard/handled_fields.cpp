@@ -24,7 +24,7 @@ const FieldNames& get_handled_fields() {
         "rules_version", "definition", "asset_chunks", "world_time_us", "world_fields",
         // Kept by shard 0:
         "remote_keys", "open_key_claims", "contested_key_claims", "player_slots", "row_pages",
-        "users",
+        "users", "console_pages",
         // Kept by the shard with the same number:
         "index", "last_session", "last_counter", "leader_starts", "lineage",
         // Rebuilt:
