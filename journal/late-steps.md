@@ -94,4 +94,17 @@ They were not traced. These cases can still lose a step:
 - A handoff lets one partition's step overwrite another's unsent one, and the scheduler compares only the steps of one partition.
 - A partition round has no tile updates, so a burst of five steps exceeds the mid tier's interval.
 
-The guess that the misses with 10,000 players have the same causes was wrong: [0.3 to 0.4% remain there](where-the-time-goes.md#what-stands-in-the-way).
+## The misses with 10,000 players
+
+The guess that they have the same causes was wrong: [0.3 to 0.4% remained there](where-the-time-goes.md#what-stands-in-the-way), whatever the steal. The next guess, the NPCs' early step, was wrong too.
+
+`CrowdedBorderTest` has a crowd of 60 on two partitions, which trades across their border, and syncs of 10 to 20 ms. With syncs of 5 to 15 ms it had 0.9960, all of it `mid:late_step`, as at full size.
+A trace of the saved versions showed that **a catch-up batch also carried the partition's pending transactions.** Each party of those got a version in a fifth step within four slots, so its 5 Hz viewers
+were a step short. Handoffs need a catch-up only if commits are slow, which is why the festival didn't show it. The partition now saves its transactions first, as `BATCH_ACTIONS`, for one more record.
+
+| Sync, ms | 2 to 8 | 5 to 15 | 10 to 20 | 15 to 25 | 2 to 35 |
+|---|---|---|---|---|---|
+| Completeness with that change | 1 | 1 | 1 | 0.9996 | 0.9990 |
+
+The remainder needs a handoff of about 35 ms or more. The object then has no version in one of the checker's rounds, which counts the source's step for it, and later counts its catch-up step too.
+In the 20 traced misses of that kind, the checker so counted one slot twice. It was not changed.

@@ -306,6 +306,8 @@ void Partition::catch_up(std::vector<ObjectId> root_ids, Slot covered_slot) {
       break;
     }
     scripts_.get_presence().record_zone_changes(member_ids);
+    // In a catch-up batch, a transaction would give other objects a second step in one slot.
+    writer_.flush_transactions();
     movement_.step_roots(root_ids, slot);
     const proto::Batch& batch = writer_.get_batch();
     if (batch.movement().empty() && batch.motion_states().empty()) continue;

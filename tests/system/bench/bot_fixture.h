@@ -7,11 +7,13 @@
 #include "gateway/server/gateway.h"
 #include "log/replica/replica_process.h"
 #include "log_store/bootstrap.h"
+#include "log_store/dump.h"
 #include "simulation/node/simulation_node.h"
 #include "simulator/memory_file_system.h"
 #include "simulator/simulated_cluster.h"
 #include "tests/system/bench/test_scenario.h"
 #include "tools/bots/bot.h"
+#include "tools/checker/driver/checker.h"
 
 namespace nimbara::bench {
 
@@ -51,6 +53,17 @@ class BotTest : public testing::Test {
     }
   }
 
+  Report finish_and_check() {
+    finish_scenario();
+    History history{workload_->make_harness_record(), histories_};
+    history.harness.clock_samples = {
+        {gateway_host_->get_time(),
+         to_microseconds(gateway_host_->get_wall_time().time_since_epoch())}};
+    std::vector<proto::DumpEntry> entries;
+    read_dump(disk_, {"/data"}, [&](const proto::DumpEntry& entry) { entries.push_back(entry); });
+    return check_run(workload_->get_scenario(), history, {make_dump_stream(std::move(entries))});
+  }
+
   [[nodiscard]] std::ptrdiff_t count_successes(proto::Action::TypeCase type) const {
     return std::ranges::count_if(actions_, [type](const CompletedAction& entry) {
       return entry.action.type_case() == type && entry.code == proto::RESULT_OK;
@@ -83,6 +96,8 @@ class BotTest : public testing::Test {
   std::set<std::size_t> sampled_indexes_;
   std::vector<SimulatedHost*> bot_hosts_;
   SimulatedHost* gateway_host_ = nullptr;
+  SimulatedHost* replica_host_ = nullptr;
+  ReplicaOptions replica_options_{.address = replica_address, .join_addresses = {replica_address}};
   storage::MemoryFileSystem disk_;
   SimulatedCluster cluster_{1};
 
@@ -91,10 +106,10 @@ class BotTest : public testing::Test {
     const InitialReplica replica{&disk_, "/data", replica_address};
     bootstrap_shard({&replica, 1}, workload_->get_world().world, {},
                     [this] { return cluster_.get_scheduler().draw_number(); });
-    cluster_.add_host(replica_address, Role::replica).start([this](Environment& environment) {
-      ReplicaOptions options{.address = replica_address, .join_addresses = {replica_address}};
-      options.storage.data_directory = "/data";
-      return std::make_unique<ReplicaProcess>(environment, disk_, options);
+    replica_options_.storage.data_directory = "/data";
+    replica_host_ = &cluster_.add_host(replica_address, Role::replica);
+    replica_host_->start([this](Environment& environment) {
+      return std::make_unique<ReplicaProcess>(environment, disk_, replica_options_);
     });
     for (const char* name : {"node:1", "node:2"}) {
       cluster_.add_host(name, Role::simulation).start([name](Environment& environment) {

@@ -24,17 +24,6 @@ actions = [{ cohorts = ["players"], window_s = [0, 30], rate_per_player_hz = 1, 
 class LightBotTest : public BotTest {
  protected:
   LightBotTest() { sampled_indexes_ = {4, 5}; }
-
-  Report finish_and_check() {
-    finish_scenario();
-    History history{workload_->make_harness_record(), histories_};
-    history.harness.clock_samples = {
-        {gateway_host_->get_time(),
-         to_microseconds(gateway_host_->get_wall_time().time_since_epoch())}};
-    std::vector<proto::DumpEntry> entries;
-    read_dump(disk_, {"/data"}, [&](const proto::DumpEntry& entry) { entries.push_back(entry); });
-    return check_run(workload_->get_scenario(), history, {make_dump_stream(std::move(entries))});
-  }
 };
 
 TEST_F(LightBotTest, CompletesActionsWithoutViolationAndSkipsMostUpdates) {
