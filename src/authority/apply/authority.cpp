@@ -96,11 +96,11 @@ AuthoritySnapshot Authority::take_snapshot() const {
 }
 
 AuthoritySnapshot Authority::take_snapshot(std::vector<Object> objects) const {
-  AuthoritySnapshot snapshot{
-      .metadata = state_.metadata,
-      .objects = std::move(objects),
-      .dormant_groups = state_.store.get_dormant_table().get_packed_groups(),
-      .pages = {state_.store.get_dormant_table().get_records(), state_.indexes, state_.rows}};
+  AuthoritySnapshot snapshot{.metadata = state_.metadata,
+                             .objects = std::move(objects),
+                             .dormant_groups = state_.store.get_dormant_table().get_packed_groups(),
+                             .pages = {state_.store.get_dormant_table().get_records(),
+                                       state_.indexes, state_.rows, state_.console}};
   snapshot.messages.reserve(state_.store.get_messages().size());
   // Loading appends each message to its target's queue, so this order restores the queues.
   const MessageTable& table = state_.store.get_message_table();
@@ -162,6 +162,9 @@ void Authority::dispatch(const proto::Record& record, ApplyResult& result) {
       return RowApplier(state_, result).reserve_rows(record.reserve_rows());
     case proto::Record::kCreateRows:
       return RowApplier(state_, result).create_rows(record.create_rows());
+    case proto::Record::kChangeConsole:
+      result.verdict = state_.console.apply_change(record.change_console());
+      return;
     case proto::Record::kMergeWorldFields:
       return state_.metadata.world_fields.merge_fields(record.merge_world_fields());
     case proto::Record::kReserveWorldFieldVersion:

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "assets/asset.h"
+#include "authority/state/console_table.h"
 #include "authority/state/key_index.h"
 #include "authority/state/row_table.h"
 #include "authority/state/transfer_state.h"
@@ -55,8 +56,9 @@ struct PagedState {
   RecordTable records;
   IndexSet indexes;
   RowTable rows;
+  ConsoleTable console;
 
-  // Visits messages of bounded size, whose concatenation has the pages of all three.
+  // Visits messages of bounded size, whose concatenation has the pages of all members.
   void visit_parts(const std::function<void(proto::ShardState)>& visitor) const;
 };
 
@@ -91,6 +93,7 @@ struct AuthorityState {
   KeyIndex keys;
   IndexSet indexes;
   RowTable rows;
+  ConsoleTable console;
 
   [[nodiscard]] const proto::Session* find_open_session(SessionId id) const;
   [[nodiscard]] ObjectLocation locate_object(ObjectId id) const;

@@ -74,6 +74,10 @@ void PagedState::visit_parts(const std::function<void(proto::ShardState)>& visit
     part.add_row_pages(page.encode_page());
     if (part.row_pages_size() == max_part_page_count) visitor(std::exchange(part, {}));
   });
+  console.get_pages().visit_pages([&](const MapPage& page) {
+    part.add_console_pages(page.encode_page());
+    if (part.console_pages_size() == max_part_page_count) visitor(std::exchange(part, {}));
+  });
   visitor(std::exchange(part, {}));
   indexes.visit_parts([&](proto::IndexPart index_part) {
     *part.add_index_parts() = std::move(index_part);
@@ -201,6 +205,7 @@ AuthorityState load_authority_state(const proto::ShardState& state) {
     loaded.indexes.install_definition(state.definition());
     loaded.indexes.load_parts(state.index_parts());
     for (const std::string& page : state.row_pages()) loaded.rows.get_pages().append_page(page);
+    loaded.console.load_pages(state);
   } catch (const Rejection& rejection) {
     throw std::runtime_error(fmt::format("the shard state at index {} is inconsistent: {}",
                                          state.index(), rejection.detail));

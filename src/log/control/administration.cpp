@@ -14,7 +14,7 @@ bool is_import(const proto::Record& record) {
 bool is_administrative(const proto::Record& record) {
   return record.has_change_definition() || record.has_move_cursor() ||
          record.has_revoke_credential() || record.has_claim_key() || record.has_store_chunk() ||
-         is_import(record);
+         record.has_change_console() || is_import(record);
 }
 
 std::string serialize_without_times(proto::Record record) {

@@ -19,6 +19,7 @@ GrowthMonitor::GrowthMonitor(const Authority& authority, SessionTable& sessions,
       live_objects_(authority.get_live_objects()),
       indexes_(authority.get_state().indexes),
       rows_(authority.get_state().rows),
+      console_(authority.get_state().console),
       transfers_(authority.get_metadata().transfers),
       sessions_(sessions),
       relay_(relay),
@@ -93,7 +94,8 @@ std::size_t GrowthMonitor::get_backlog_byte_count() const {
 
 std::size_t GrowthMonitor::get_state_byte_count() const {
   return live_objects_.get_byte_count() + store_.get_dormant_table().get_byte_count() +
-         indexes_.get_byte_count() + rows_.get_pages().get_byte_count() + total_sealed_byte_count_ +
+         indexes_.get_byte_count() + rows_.get_pages().get_byte_count() +
+         console_.get_pages().get_byte_count() + total_sealed_byte_count_ +
          get_backlog_byte_count();
 }
 

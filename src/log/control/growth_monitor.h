@@ -35,6 +35,7 @@ class GrowthMonitor {
   const LiveObjectIndex& live_objects_;
   const IndexSet& indexes_;
   const RowTable& rows_;
+  const ConsoleTable& console_;
   const TransferState& transfers_;
   const MessageUsage& pending_usage_ = store_.get_message_table().get_usage();
   SessionTable& sessions_;

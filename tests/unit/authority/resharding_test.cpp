@@ -203,6 +203,11 @@ TEST_F(ReshardingTest, KeepsTheRowsOfAnImport) {
   EXPECT_EQ(entry.value_or(RowTable::Entry{}).counter, 13U);
 }
 
+TEST_F(ReshardingTest, KeepsTheTableOfTheConsole) {
+  shards[0].apply_text("change_console { writes { key: 'h' value: '1' } }");
+  EXPECT_EQ(change_shard_count(4)[0].get_state().console.get_value("h"), "1");
+}
+
 TEST_F(ReshardingTest, DoesNotRestoreAReleasedKey) {
   move_group(2, 0, 2);
   ASSERT_EQ(shards[2].apply_operation("release_key { object: 2 }").verdict,
