@@ -46,6 +46,7 @@ ObjectId ActionChooser::draw_target(ActionKind kind) {
 
 std::optional<proto::Action> ActionChooser::draw_action(ActionKind kind) {
   if (needs_inspection(kind)) return draw_acquisition(kind);
+  if (kind == ActionKind::chat || kind == ActionKind::channel_chat) return draw_chat(kind);
   const Player& player = context_.player;
   if (is_coupling(kind) && (player.is_coupled() || player.has_pending_actions() ||
                             context_.workload.is_reserved(context_.get_identity().character))) {
@@ -139,6 +140,23 @@ std::optional<proto::Action> ActionChooser::draw_acquisition(ActionKind kind) {
   const HeldItem* item = draw_item(items);
   if (item == nullptr) return std::nullopt;
   return make_action(kind, holder->id, item->id);
+}
+
+std::optional<proto::Action> ActionChooser::draw_chat(ActionKind kind) {
+  proto::Action action = make_action(kind, {});
+  if (kind == ActionKind::channel_chat) {
+    const auto& channels =
+        context_.player.get_client().get_private_state().controller_state.channels();
+    if (channels.empty()) return std::nullopt;
+    action.mutable_chat()->set_channel(channels[0]);
+  }
+  if (phase_.chat_byte_count) {
+    constexpr std::size_t letter_count = 26;
+    std::string& text = *action.mutable_chat()->mutable_text();
+    text.resize(*phase_.chat_byte_count);
+    for (char& letter : text) letter = static_cast<char>('a' + random_.draw_index(letter_count));
+  }
+  return action;
 }
 
 const HeldItem* ActionChooser::draw_item(const std::vector<const HeldItem*>& items) {

@@ -23,6 +23,7 @@ class ActionChooser {
   [[nodiscard]] bool is_valid_target(ActionKind kind, const Target& target) const;
   [[nodiscard]] ObjectId draw_remote_target();
   [[nodiscard]] std::optional<proto::Action> draw_acquisition(ActionKind kind);
+  [[nodiscard]] std::optional<proto::Action> draw_chat(ActionKind kind);
   [[nodiscard]] const HeldItem* draw_item(const std::vector<const HeldItem*>& items);
   [[nodiscard]] ObjectId draw_initial_object(proto::Kind kind);
 

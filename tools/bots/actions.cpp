@@ -52,6 +52,7 @@ proto::Action make_action(ActionKind kind, ObjectId target, ObjectId item, std::
       action.mutable_attack()->set_item(item_number);
       break;
     case ActionKind::chat:
+    case ActionKind::channel_chat:
       action.clear_target();
       action.mutable_chat()->set_text("Hello");
       break;
@@ -67,7 +68,8 @@ proto::Action make_action(const Scenario& scenario, ActionKind kind, ObjectId ta
 }
 
 bool needs_target(ActionKind kind) {
-  return kind != ActionKind::consume && kind != ActionKind::chat;
+  return kind != ActionKind::consume && kind != ActionKind::chat &&
+         kind != ActionKind::channel_chat;
 }
 
 bool needs_own_item(ActionKind kind) {

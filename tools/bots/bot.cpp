@@ -8,6 +8,8 @@
 #include "tools/bots/burst_participant.h"
 #include "tools/bots/npc_director.h"
 #include "tools/bots/operator_actions.h"
+#include "tools/bots/posture_changer.h"
+#include "tools/bots/script_actions.h"
 #include "tools/bots/small_talk.h"
 
 namespace nimbara::bench {
@@ -24,14 +26,15 @@ const Cohort& get_cohort(const Workload& workload, std::size_t player_index) {
   return *find_by_name(workload.get_scenario().cohorts, player.cohort);
 }
 
-const NetworkProfile* find_profile(const Workload& workload, const Cohort& cohort) {
-  return find_by_name(workload.get_scenario().network_profiles, cohort.network_profile);
+const NetworkProfile* find_profile(const Workload& workload, std::size_t player_index) {
+  return find_by_name(workload.get_scenario().network_profiles,
+                      workload.get_world().players[player_index].network_profile);
 }
 
 std::unique_ptr<ImpairedNetwork> make_network(Environment& environment, const Workload& workload,
                                               const Cohort& cohort, std::size_t player_index,
                                               ClientLinksByAddress* gateway_links) {
-  const NetworkProfile* profile = find_profile(workload, cohort);
+  const NetworkProfile* profile = find_profile(workload, player_index);
   if (profile == nullptr && gateway_links == nullptr) return nullptr;
   const RandomStream random(workload.get_scenario().seed, "network:" + cohort.name,
                             workload.get_world().players[player_index].index_in_cohort);
@@ -43,11 +46,11 @@ std::unique_ptr<ImpairedNetwork> make_network(Environment& environment, const Wo
 std::optional<ClientHistory> make_identity(const Workload& workload, const Cohort& cohort,
                                            std::size_t player_index, const BotOptions& options) {
   if (!options.records_history) return std::nullopt;
-  const NetworkProfile* profile = find_profile(workload, cohort);
+  const NetworkProfile* profile = find_profile(workload, player_index);
   return ClientHistory{
       .character = workload.get_world().players[player_index].character,
       .cohort = cohort.name,
-      .network_profile = cohort.network_profile,
+      .network_profile = workload.get_world().players[player_index].network_profile,
       .impairment = profile == nullptr ? Impairment{} : compute_impairment(*profile),
       .is_sampled = options.is_sampled};
 }
@@ -167,6 +170,14 @@ void Bot::add_behaviors() {
     if (!has_name(phases[index].cohorts, cohort_.name)) continue;
     behaviors_.push_back(std::make_unique<BackgroundActions>(context_, index, releaser));
   }
+  const std::vector<ScriptActionPhase>& script_phases = workload_.get_scenario().script_actions;
+  for (std::size_t index = 0; index < script_phases.size(); ++index) {
+    if (!has_name(script_phases[index].cohorts, cohort_.name)) continue;
+    behaviors_.push_back(std::make_unique<ScriptActions>(context_, index));
+  }
+  if (cohort_.posture_rate_hz > 0) {
+    behaviors_.push_back(std::make_unique<PostureChanger>(context_, cohort_.posture_rate_hz));
+  }
   if (const std::optional<GroupSeat> seat = find_group_seat(world, context_.player_index)) {
     auto rider = std::make_unique<GroupRider>(context_, *seat);
     rider_ = rider.get();
@@ -283,6 +294,7 @@ void Bot::send_move(Instant scheduled_time) {
 
 void Bot::publish_state() {
   workload_.publish_position(context_.player_index, player_.get_position());
+  workload_.publish_instance(context_.player_index, player_.get_instance());
   workload_.publish_status(context_.player_index,
                            player_.is_coupled() ? PlayerStatus::coupled : PlayerStatus::uncoupled);
   publish_vehicle(player_.is_mounted() ? player_.get_parent() : ObjectId{});

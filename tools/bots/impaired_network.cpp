@@ -27,6 +27,7 @@ Impairment compute_impairment(const NetworkProfile& profile) {
       std::minmax(profile.downlink_limit_bytes_per_s, profile.read_limit_bytes_per_s);
   impairment.downlink_limit_bytes_per_s = std::ceil(lower_limit > 0 ? lower_limit : higher_limit);
   if (profile.impairment_end_s) impairment.duration = from_seconds(*profile.impairment_end_s);
+  impairment.propagation_delay = from_seconds(profile.round_trip_ms / 2'000);
   return impairment;
 }
 

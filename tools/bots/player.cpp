@@ -234,6 +234,7 @@ void Player::copy_character_state() {
   character_.is_active = character != nullptr && is_logged_in();
   if (character == nullptr) return;
   character_.position = to_point(character->position);
+  character_.instance = client_->get_private_state().pose.instance;
   if (character->details != character_.details) {
     character_.details = character->details;
     character_.parent = ObjectId{character->details->public_state.parent()};

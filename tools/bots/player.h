@@ -41,6 +41,7 @@ class Player {
 
   [[nodiscard]] Client& get_client() const { return *client_; }
   [[nodiscard]] Point get_position() const { return character_.position; }
+  [[nodiscard]] InstanceId get_instance() const { return character_.instance; }
   // The vehicle or grappler that carries the character, or 0.
   [[nodiscard]] ObjectId get_parent() const { return character_.parent; }
   [[nodiscard]] bool is_mounted() const { return character_.is_mounted; }
@@ -79,6 +80,7 @@ class Player {
     bool is_active = false;
     bool is_mounted = false;
     bool is_coupled = false;
+    InstanceId instance{};
     Point position;
     ObjectId parent{};
     std::shared_ptr<const ObjectDetails> details;  // The source of is_coupled and parent.

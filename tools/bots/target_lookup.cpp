@@ -29,9 +29,12 @@ std::vector<Target> list_targets_in_range(const BotContext& context, proto::Kind
   const Point center = context.player.get_position();
   const double radius_m = context.get_scenario().city.interaction_radius_m;
   if (context.get_scenario().run.has_light_bots) {
-    return kind == proto::KIND_PLAYER_CHARACTER
-               ? context.workload.list_online_players(center, radius_m)
-               : context.workload.get_targets().list_targets(kind, center, radius_m);
+    const InstanceId instance = context.player.get_instance();
+    if (kind == proto::KIND_PLAYER_CHARACTER) {
+      return context.workload.list_online_players(instance, center, radius_m);
+    }
+    if (instance != InstanceId{}) return {};  // An interior has only players.
+    return context.workload.get_targets().list_targets(kind, center, radius_m);
   }
   std::vector<Target> targets;
   for (const ViewObject& object : context.player.get_client().get_view()) {

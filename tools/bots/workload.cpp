@@ -21,6 +21,7 @@ proto::Kind get_target_kind(ActionKind action) {
       return proto::KIND_PLAYER_VEHICLE;
     case ActionKind::consume:
     case ActionKind::chat:
+    case ActionKind::channel_chat:
       return proto::KIND_UNKNOWN;
     default:
       return proto::KIND_PLAYER_CHARACTER;
@@ -46,6 +47,7 @@ Workload::Workload(Scenario scenario)
       targets_(world_),
       objects_by_kind_(proto::Kind_ARRAYSIZE),
       positions_(world_.players.size()),
+      instances_(world_.players.size()),
       statuses_(world_.players.size()),
       vehicles_(world_.players.size()) {
   start_time_[0] = Instant::max();
@@ -58,6 +60,7 @@ Workload::Workload(Scenario scenario)
   for (std::size_t index = 0; index < world_.players.size(); ++index) {
     const GeneratedPlayer& player = world_.players[index];
     publish_position(index, player.spawn_position_m);
+    publish_instance(index, player.spawn_instance);
     local_players_.push_back(index);
     if (!player.is_operator()) player_characters_.insert(player.character);
   }
@@ -171,16 +174,21 @@ void Workload::publish_status(std::size_t player_index, PlayerStatus status) {
   if (statuses_[player_index] != status) statuses_[player_index] = status;
 }
 
+void Workload::publish_instance(std::size_t player_index, InstanceId instance) {
+  if (instances_[player_index] != instance) instances_[player_index] = instance;
+}
+
 void Workload::publish_vehicle(std::size_t player_index, ObjectId vehicle) {
   if (vehicles_[player_index] == vehicle) return;
   targets_.add_riders(vehicles_[player_index].exchange(vehicle), -1);
   targets_.add_riders(vehicle, 1);
 }
 
-std::vector<Target> Workload::list_online_players(Point center, double radius_m) const {
+std::vector<Target> Workload::list_online_players(InstanceId instance, Point center,
+                                                  double radius_m) const {
   std::vector<Target> players;
   for (std::size_t index = 0; index < positions_.size(); ++index) {
-    if (!positions_[index].is_within(center, radius_m)) continue;
+    if (!positions_[index].is_within(center, radius_m) || get_instance(index) != instance) continue;
     const PlayerStatus status = get_status(index);
     if (status == PlayerStatus::offline) continue;
     players.push_back({.id = world_.players[index].character,

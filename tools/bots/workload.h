@@ -66,6 +66,10 @@ class Workload {
   [[nodiscard]] const std::vector<std::size_t>& get_local_players() const { return local_players_; }
   void publish_position(std::size_t player_index, Point position);
   [[nodiscard]] Point get_position(std::size_t player_index) const;
+  void publish_instance(std::size_t player_index, InstanceId instance);
+  [[nodiscard]] InstanceId get_instance(std::size_t player_index) const {
+    return instances_[player_index];
+  }
   [[nodiscard]] Point get_centroid(const std::string& cohort) const;
   void publish_status(std::size_t player_index, PlayerStatus status);
   // A player of another share is offline until a PositionExchange publishes it.
@@ -77,7 +81,8 @@ class Workload {
   [[nodiscard]] ObjectId get_vehicle(std::size_t player_index) const {
     return vehicles_[player_index];
   }
-  [[nodiscard]] std::vector<Target> list_online_players(Point center, double radius_m) const;
+  [[nodiscard]] std::vector<Target> list_online_players(InstanceId instance, Point center,
+                                                        double radius_m) const;
 
   // Returns whether a phase that needs the positions of its NPCs starts in `window_s`.
   [[nodiscard]] bool needs_npc_positions(Range window_s) const;
@@ -114,6 +119,7 @@ class Workload {
 
   SharedArray<std::atomic<Instant>> start_time_{1};
   SharedArray<AtomicPoint> positions_;
+  SharedArray<std::atomic<InstanceId>> instances_;
   SharedArray<std::atomic<PlayerStatus>> statuses_;
   SharedArray<std::atomic<ObjectId>> vehicles_;
   mutable std::mutex status_mutex_;  // Guards the members below.

@@ -35,10 +35,7 @@ std::map<std::string, std::string> add_downlink_routes(
     const std::vector<std::string>& gateway_addresses) {
   const Scenario& scenario = workload.get_scenario();
   const GeneratedPlayer& player = workload.get_world().players[player_index];
-  const Cohort* cohort = find_by_name(scenario.cohorts, player.cohort);
-  const NetworkProfile* profile =
-      cohort == nullptr ? nullptr
-                        : find_by_name(scenario.network_profiles, cohort->network_profile);
+  const NetworkProfile* profile = find_by_name(scenario.network_profiles, player.network_profile);
   if (profile == nullptr || !profile->limits_downlink()) return {};
   RandomStream random(scenario.seed, "downlink:" + player.cohort, player.index_in_cohort);
   const auto limiter = std::make_shared<DownlinkLimiter>(*profile, random.draw_uniform({0, 1}));

@@ -138,8 +138,16 @@ std::vector<std::string> remove_offline_records(const ClusterDirectory& director
                                                 std::size_t record_count) {
   constexpr std::size_t max_thread_count = 4;
   std::vector<std::filesystem::path> paths;
-  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory.get_root())) {
-    if (entry.path().extension() == storage::checkpoint_extension) paths.push_back(entry.path());
+  const std::size_t replica_count = directory.load_deployment().replica_addresses.size();
+  for (std::size_t index = 0; index < replica_count; ++index) {
+    for (const auto& root :
+         {directory.get_data_directory(index), directory.get_archive_directory(index)}) {
+      if (!std::filesystem::exists(root)) continue;
+      for (const auto& entry : std::filesystem::recursive_directory_iterator(root)) {
+        if (entry.path().extension() == storage::checkpoint_extension)
+          paths.push_back(entry.path());
+      }
+    }
   }
   std::vector<std::future<bool>> results;
   results.reserve(paths.size());

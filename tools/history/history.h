@@ -130,6 +130,7 @@ struct Impairment {
   Duration max_downlink_delay{};                 // Without the wait for the rate limit.
   std::uint64_t downlink_limit_bytes_per_s = 0;  // 0 is unlimited.
   std::optional<Duration> duration;              // From the start of the load.
+  Duration propagation_delay{};                  // Half of the profile's round trip.
 
   [[nodiscard]] bool has_effect() const {
     return max_uplink_delay + max_downlink_delay > Duration{} || downlink_limit_bytes_per_s > 0;

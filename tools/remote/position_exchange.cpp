@@ -22,6 +22,7 @@ struct PlayerPosition {
   ObjectId vehicle{};
   std::uint32_t player_index = 0;
   std::uint32_t status = 0;  // A PlayerStatus.
+  std::uint64_t instance = 0;
   float x_m = 0;
   float y_m = 0;
 };
@@ -35,9 +36,10 @@ std::vector<std::string> encode_positions(const Workload& workload,
     if (offset % max_datagram_player_count == 0) datagrams.emplace_back();
     const std::size_t index = player_indexes[offset];
     const Point point = workload.get_position(index);
-    const PlayerPosition position{workload.get_vehicle(index), static_cast<std::uint32_t>(index),
-                                  to_number(workload.get_status(index)),
-                                  static_cast<float>(point.x), static_cast<float>(point.y)};
+    const PlayerPosition position{
+        workload.get_vehicle(index),           static_cast<std::uint32_t>(index),
+        to_number(workload.get_status(index)), to_number(workload.get_instance(index)),
+        static_cast<float>(point.x),           static_cast<float>(point.y)};
     const auto bytes = std::bit_cast<std::array<char, sizeof position>>(position);
     datagrams.back().append(bytes.data(), bytes.size());
   }
@@ -57,6 +59,7 @@ void apply_positions(std::string_view datagram, Workload& workload) {
       continue;
     }
     workload.publish_position(index, {position.x_m, position.y_m});
+    workload.publish_instance(index, static_cast<InstanceId>(position.instance));
     workload.publish_status(index, static_cast<PlayerStatus>(position.status));
     workload.publish_vehicle(index, position.vehicle);
     if (position.vehicle == ObjectId{}) continue;

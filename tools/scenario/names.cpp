@@ -30,9 +30,15 @@ std::span<const std::string_view> get_names(MovementPattern) {
 }
 
 std::span<const std::string_view> get_names(ActionKind) {
-  static constexpr std::string_view names[] = {
-      "buy",         "sell",  "trade",   "give",       "take",        "store", "consume",
-      "toggle_door", "mount", "grapple", "remote_pay", "remote_give", "chat",  "attack"};
+  static constexpr std::string_view names[] = {"buy",   "sell",    "trade",       "give",
+                                               "take",  "store",   "consume",     "toggle_door",
+                                               "mount", "grapple", "remote_pay",  "remote_give",
+                                               "chat",  "attack",  "channel_chat"};
+  return names;
+}
+
+std::span<const std::string_view> get_names(ScriptPartner) {
+  static constexpr std::string_view names[] = {"none", "nearby_player", "any_player"};
   return names;
 }
 

@@ -12,6 +12,7 @@ namespace nimbara::bench {
 [[nodiscard]] std::span<const std::string_view> get_names(proto::Kind);
 [[nodiscard]] std::span<const std::string_view> get_names(MovementPattern);
 [[nodiscard]] std::span<const std::string_view> get_names(ActionKind);
+[[nodiscard]] std::span<const std::string_view> get_names(ScriptPartner);
 [[nodiscard]] std::span<const std::string_view> get_names(BurstPattern);
 [[nodiscard]] std::span<const std::string_view> get_names(GroupPattern);
 [[nodiscard]] std::span<const std::string_view> get_names(FaultAction);

@@ -98,6 +98,7 @@ Scenario parse_scenario(std::string_view text) {
                           "cohorts",
                           "movement_phases",
                           "actions",
+                          "script_actions",
                           "bursts",
                           "coupled_groups",
                           "object_churn",

@@ -76,6 +76,7 @@ struct Inventory {
   double holder_zipf_exponent = 0;
   std::int64_t initial_cash = 10'000;
   Range price_range{1, 100};
+  int attack_interval_ms = 0;  // Of every item, if a mix has attacks; 0 is the game's default.
 };
 
 // Dormant characters, in addition to Scenario::objects, that nothing in the run wakes.
@@ -117,6 +118,7 @@ struct Placement {
 
 struct NetworkProfile {
   std::string name;
+  double player_percent = 0;  // Of each cohort that names no profile.
   double round_trip_ms = 0;
   double jitter_ms = 0;
   double loss_percent = 0;
@@ -155,6 +157,9 @@ struct Cohort {
   std::optional<ParetoDistribution> session_pareto;
   Range offline_s;
   double concurrent_login_percent = 0;
+  double posture_rate_hz = 0;
+  int interior_count = 0;  // The players start in the instances from 1 to this, in turn.
+  int channel_size = 0;    // Consecutive players share a channel.
 };
 
 enum class MovementPattern : std::uint8_t {
@@ -203,6 +208,7 @@ enum class ActionKind : std::uint8_t {
   remote_give,
   chat,
   attack,
+  channel_chat,
 };
 
 struct ActionPhase {
@@ -213,6 +219,24 @@ struct ActionPhase {
   double target_zipf_exponent = 0;
   double item_zipf_exponent = 0;
   double invalid_input_percent = 0;
+  std::optional<int> chat_byte_count;
+};
+
+// A nearby player is the action's target. Any other player is its argument, and is not fetched.
+enum class ScriptPartner : std::uint8_t { none, nearby_player, any_player };
+
+struct ScriptCall {
+  std::string name;
+  double weight = 1;
+  ScriptPartner partner = ScriptPartner::none;
+  std::optional<Range> argument;  // An integer; both bounds are inclusive.
+};
+
+struct ScriptActionPhase {
+  std::vector<std::string> cohorts;
+  Range window_s;
+  double rate_per_player_hz = 0;
+  std::vector<ScriptCall> calls;  // Not empty.
 };
 
 enum class BurstPattern : std::uint8_t {
@@ -400,6 +424,7 @@ struct Scenario {
   std::vector<Cohort> cohorts;
   std::vector<MovementPhase> movement_phases;
   std::vector<ActionPhase> actions;
+  std::vector<ScriptActionPhase> script_actions;
   std::vector<Burst> bursts;
   std::vector<CoupledGroups> coupled_groups;
   std::vector<ObjectChurn> object_churn;

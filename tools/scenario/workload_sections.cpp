@@ -10,14 +10,17 @@ namespace {
 constexpr Bounds player_count_bounds{1, 1'000'000};
 
 void read_network_profiles(const TableReader& root, Scenario& scenario) {
-  for (const TableReader& table :
-       root.get_tables("network_profiles",
-                       {"name", "round_trip_ms", "jitter_ms", "loss_percent", "loss_burst_length",
-                        "reorder_percent", "duplicate_input_percent", "duplicate_delay_ms",
-                        "outage_period_s", "outage_duration_s", "downlink_limit_bytes_per_s",
-                        "read_limit_bytes_per_s", "read_pause_period_s", "read_pause_duration_s",
-                        "send_batch_interval_ms", "impairment_end_s"})) {
+  double total_player_percent = 0;
+  for (const TableReader& table : root.get_tables(
+           "network_profiles",
+           {"name", "player_percent", "round_trip_ms", "jitter_ms", "loss_percent",
+            "loss_burst_length", "reorder_percent", "duplicate_input_percent", "duplicate_delay_ms",
+            "outage_period_s", "outage_duration_s", "downlink_limit_bytes_per_s",
+            "read_limit_bytes_per_s", "read_pause_period_s", "read_pause_duration_s",
+            "send_batch_interval_ms", "impairment_end_s"})) {
     NetworkProfile profile{.name = read_unique_name(table, scenario.network_profiles)};
+    table.read("player_percent", profile.player_percent, {0, 100 - total_player_percent});
+    total_player_percent += profile.player_percent;
     table.read("round_trip_ms", profile.round_trip_ms);
     table.read("jitter_ms", profile.jitter_ms);
     table.read("loss_percent", profile.loss_percent, percent_bounds);
@@ -53,7 +56,8 @@ void read_cohorts(const TableReader& root, Scenario& scenario) {
   for (const TableReader& table :
        root.get_tables("cohorts", {"name", "player_count", "spawn_zone", "spawn_path",
                                    "network_profile", "move_input_hz", "login_window_s",
-                                   "session_pareto", "offline_s", "concurrent_login_percent"})) {
+                                   "session_pareto", "offline_s", "concurrent_login_percent",
+                                   "posture_rate_hz", "interior_count", "channel_size"})) {
     table.require_keys({"player_count"});
     Cohort cohort{.name = read_unique_name(table, scenario.cohorts)};
     table.read("player_count", cohort.player_count, player_count_bounds);
@@ -65,6 +69,9 @@ void read_cohorts(const TableReader& root, Scenario& scenario) {
     read_reference(table, "network_profile", cohort.network_profile, scenario.network_profiles,
                    "network_profiles");
     table.read("move_input_hz", cohort.move_input_hz, rate_bounds);
+    table.read("posture_rate_hz", cohort.posture_rate_hz, rate_bounds);
+    table.read("interior_count", cohort.interior_count, player_count_bounds);
+    table.read("channel_size", cohort.channel_size, player_count_bounds);
     read_session_settings(table, cohort);
     scenario.cohorts.push_back(cohort);
     check_object_counts(table, "player_count", scenario);
@@ -117,7 +124,7 @@ void read_movement_phases(const TableReader& root, Scenario& scenario) {
 std::map<ActionKind, double> read_mix(const TableReader& table) {
   const TableReader weights = table.get_table(
       "mix", {"buy", "sell", "trade", "give", "take", "store", "consume", "toggle_door", "mount",
-              "grapple", "remote_pay", "remote_give", "chat", "attack"});
+              "grapple", "remote_pay", "remote_give", "chat", "attack", "channel_chat"});
   std::map<ActionKind, double> mix;
   for (const std::string_view name : get_names(ActionKind{})) {
     double weight = 0;
@@ -131,7 +138,7 @@ std::map<ActionKind, double> read_mix(const TableReader& table) {
 void read_actions(const TableReader& root, Scenario& scenario) {
   for (const TableReader& table : root.get_tables(
            "actions", {"cohorts", "window_s", "rate_per_player_hz", "mix", "target_zipf_exponent",
-                       "item_zipf_exponent", "invalid_input_percent"})) {
+                       "item_zipf_exponent", "invalid_input_percent", "chat_byte_count"})) {
     table.require_keys({"cohorts", "window_s", "rate_per_player_hz", "mix"});
     ActionPhase phase{.cohorts = read_cohort_references(table, scenario), .mix = read_mix(table)};
     table.read("window_s", phase.window_s);
@@ -139,7 +146,38 @@ void read_actions(const TableReader& root, Scenario& scenario) {
     table.read("target_zipf_exponent", phase.target_zipf_exponent, exponent_bounds);
     table.read("item_zipf_exponent", phase.item_zipf_exponent, exponent_bounds);
     table.read("invalid_input_percent", phase.invalid_input_percent, percent_bounds);
+    table.read("chat_byte_count", phase.chat_byte_count, {1, 512});
     scenario.actions.push_back(phase);
+  }
+}
+
+ScriptCall read_script_call(const TableReader& table) {
+  table.require_keys({"name"});
+  ScriptCall call;
+  table.read("name", call.name);
+  table.read("weight", call.weight, positive_bounds);
+  table.read("partner", call.partner);
+  table.read("argument", call.argument);
+  if (call.argument && call.partner == ScriptPartner::any_player) {
+    table.fail("argument", "the partner any_player is the argument");
+  }
+  return call;
+}
+
+void read_script_actions(const TableReader& root, Scenario& scenario) {
+  for (const TableReader& table :
+       root.get_tables("script_actions", {"cohorts", "window_s", "rate_per_player_hz", "calls"})) {
+    table.require_keys({"cohorts", "window_s", "rate_per_player_hz", "calls"});
+    if (scenario.world_directory.empty()) table.fail("calls", "expected a world_directory");
+    ScriptActionPhase phase{.cohorts = read_cohort_references(table, scenario)};
+    table.read("window_s", phase.window_s);
+    table.read("rate_per_player_hz", phase.rate_per_player_hz, rate_bounds);
+    for (const TableReader& call :
+         table.get_tables("calls", {"name", "weight", "partner", "argument"})) {
+      phase.calls.push_back(read_script_call(call));
+    }
+    if (phase.calls.empty()) table.fail("calls", "expected at least one call");
+    scenario.script_actions.push_back(phase);
   }
 }
 
@@ -204,6 +242,9 @@ void read_coupled_groups(const TableReader& root, Scenario& scenario) {
     table.read("riders_per_vehicle", groups.riders_per_vehicle, {1, game::max_seat_count});
     table.read("window_s", groups.window_s);
     table.read("remount_rate_per_group_hz", groups.remount_rate_per_group_hz, rate_bounds);
+    if (find_by_name(scenario.cohorts, groups.cohort)->interior_count > 0) {
+      table.fail("cohort", "expected a cohort without an interior_count");
+    }
     const bool has_several_vehicles = groups.pattern == GroupPattern::nested_carrier ||
                                       groups.pattern == GroupPattern::vehicle_chain;
     if (has_several_vehicles) groups.vehicle_count = 2;
@@ -256,6 +297,7 @@ void read_workload_sections(const TableReader& root, Scenario& scenario) {
   read_cohorts(root, scenario);
   read_movement_phases(root, scenario);
   read_actions(root, scenario);
+  read_script_actions(root, scenario);
   read_bursts(root, scenario);
   read_coupled_groups(root, scenario);
   read_object_churn(root, scenario);

@@ -85,14 +85,15 @@ void set_default_fractions(Scenario& scenario) {
 }
 
 void read_inventory(const TableReader& root, Scenario& scenario) {
-  const TableReader table =
-      root.get_table("inventory", {"shop_fraction", "player_fraction", "container_fraction",
-                                   "holder_zipf_exponent", "initial_cash", "price_range"});
+  const TableReader table = root.get_table(
+      "inventory", {"shop_fraction", "player_fraction", "container_fraction",
+                    "holder_zipf_exponent", "initial_cash", "price_range", "attack_interval_ms"});
   Inventory& inventory = scenario.inventory;
   constexpr Bounds cash_bounds{0, game::max_cash_amount};
   table.read("holder_zipf_exponent", inventory.holder_zipf_exponent, exponent_bounds);
   table.read("initial_cash", inventory.initial_cash, cash_bounds);
   table.read("price_range", inventory.price_range, cash_bounds);
+  table.read("attack_interval_ms", inventory.attack_interval_ms, {1, 60'000});
   if (!table.has_key("shop_fraction") && !table.has_key("player_fraction") &&
       !table.has_key("container_fraction")) {
     set_default_fractions(scenario);

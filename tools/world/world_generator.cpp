@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <numbers>
+
 #include "core/limits.h"
 #include "game/transaction/objects.h"
 #include "operations/launcher/world_division.h"
@@ -38,19 +40,44 @@ int count_operators(const Scenario& scenario) {
 }
 
 // Makes every item a weapon that deals 1. No run incapacitates a character, whose bot would stop.
-void add_weapons(proto::CreateWorld& world) {
+void add_weapons(int attack_interval_ms, proto::CreateWorld& world) {
   proto::Content content;
   content.ParseFromString(world.definition().content());
   proto::TypeDefinition& type = *content.add_types();
   type.set_name("bot_weapon");
   type.set_kind(proto::KIND_ITEM);
   type.mutable_public_state()->set_weapon_damage(1);
+  type.mutable_public_state()->set_attack_interval_ms(attack_interval_ms);
   world.mutable_definition()->set_content(content.SerializeAsString());
   for (proto::Object& object : *world.mutable_objects()) {
     proto::PublicState state = game::get_public_state(object.data());
-    if (object.data().kind() == proto::KIND_ITEM) state.set_weapon_damage(1);
+    if (object.data().kind() == proto::KIND_ITEM) state.MergeFrom(type.public_state());
     if (object.data().kind() == proto::KIND_PLAYER_CHARACTER) state.set_max_health(1'000'000);
     object.mutable_data()->set_public_state(state.SerializeAsString());
+  }
+}
+
+// The multiples of the golden ratio divide any run of consecutive players in proportion.
+std::string choose_network_profile(const Scenario& scenario, const Cohort& cohort, int index) {
+  if (!cohort.network_profile.empty() || cohort.name.empty()) return cohort.network_profile;
+  double percent = 100 * std::fmod(index * std::numbers::phi, 1.0);
+  for (const NetworkProfile& profile : scenario.network_profiles) {
+    if (percent < profile.player_percent) return profile.name;
+    percent -= profile.player_percent;
+  }
+  return {};
+}
+
+void define_interiors(const Scenario& scenario, proto::Content& content) {
+  int interior_count = 0;
+  for (const Cohort& cohort : scenario.cohorts) {
+    interior_count = std::max(interior_count, cohort.interior_count);
+  }
+  if (interior_count > 0) content.clear_instances();
+  for (int id = 1; id <= interior_count; ++id) {
+    proto::Content::Instance& instance = *content.add_instances();
+    instance.set_id(id);
+    instance.set_name(fmt::format("interior{}", id));
   }
 }
 
@@ -70,13 +97,13 @@ class WorldGenerator {
     for (const Cohort& cohort : scenario_.cohorts) add_cohort(cohort);
     for (const auto& [kind, item_count] : divide_items(scenario_)) stock_holders(kind, item_count);
     for (int index = count_operators(scenario_); index > 0; --index) {
-      add_player("", index - 1, zones_.draw_point(std::nullopt, random_));
+      add_player({}, index - 1, zones_.draw_point(std::nullopt, random_));
     }
     define_world(*result_.world.mutable_definition());
     if (std::ranges::any_of(scenario_.actions, [](const ActionPhase& phase) {
           return phase.mix.contains(ActionKind::attack);
         }))
-      add_weapons(result_.world);
+      add_weapons(scenario_.inventory.attack_interval_ms, result_.world);
     if (const int count = scenario_.city.level_triangle_count; count > 0)
       add_generated_level(count, result_.world);
     divide_city();
@@ -160,16 +187,25 @@ class WorldGenerator {
     return position;
   }
 
-  void add_player(const std::string& cohort, int index, Point position) {
+  void add_player(const Cohort& cohort, int index, Point position) {
     // "COHORT-INDEX" always has a hyphen, so an operator's account differs from all of them.
-    const std::string account =
-        cohort.empty() ? fmt::format("operator{}", index) : fmt::format("{}-{}", cohort, index);
+    const std::string account = cohort.name.empty() ? fmt::format("operator{}", index)
+                                                    : fmt::format("{}-{}", cohort.name, index);
+    const auto instance =
+        static_cast<InstanceId>(cohort.interior_count == 0 ? 0 : 1 + index % cohort.interior_count);
     proto::Object character = game::make_character(
-        get_next_id(), {.position = to_position(position)}, scenario_.inventory.initial_cash);
+        get_next_id(), {.instance = instance, .position = to_position(position)},
+        scenario_.inventory.initial_cash);
     character.mutable_data()->set_unique_key("account:" + account);
+    if (cohort.channel_size > 0) {
+      proto::ControllerState state = game::get_controller_state(character.data());
+      state.add_channels(fmt::format("{}-{}", cohort.name, index / cohort.channel_size));
+      character.mutable_data()->set_controller_state(state.SerializeAsString());
+    }
     const ObjectId id = add_object(std::move(character));
     stocked_holders_[proto::KIND_PLAYER_CHARACTER].push_back(id);
-    result_.players.push_back({account, id, cohort, index, position});
+    result_.players.push_back({account, id, cohort.name, index, position, instance,
+                               choose_network_profile(scenario_, cohort, index)});
   }
 
   // Lays the vehicles out on a line, toward the wider side of the city, with their riders on them.
@@ -193,7 +229,7 @@ class WorldGenerator {
       }
       for (int seat = 0; seat < groups.riders_per_vehicle; ++seat) {
         vehicle.rider_indexes.push_back(result_.players.size());
-        add_player(cohort.name, next_player_index++, position);
+        add_player(cohort, next_player_index++, position);
       }
       group.vehicles.push_back(vehicle);
     }
@@ -214,7 +250,7 @@ class WorldGenerator {
       }
     }
     for (; player_index < cohort.player_count; ++player_index) {
-      add_player(cohort.name, player_index, draw_spawn_position(cohort));
+      add_player(cohort, player_index, draw_spawn_position(cohort));
     }
   }
 
@@ -236,11 +272,13 @@ class WorldGenerator {
     const City& city = scenario_.city;
     *definition.mutable_bounds() =
         to_proto(Rectangle{0, 0, to_quanta(city.width_m), to_quanta(city.height_m)});
+    proto::Content content;
     if (!scenario_.world_directory.empty()) {
-      proto::Content content = world::load_world(scenario_.world_directory).content;
+      content = world::load_world(scenario_.world_directory).content;
       content.clear_is_allowlist_required();  // The bots are not on it.
-      definition.set_content(content.SerializeAsString());
     }
+    define_interiors(scenario_, content);
+    definition.set_content(content.SerializeAsString());
     definition.set_tick_hz(city.tick_hz);
     definition.set_interaction_radius_m(city.interaction_radius_m);
     proto::ViewContract& view = *definition.mutable_view();

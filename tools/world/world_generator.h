@@ -18,6 +18,8 @@ struct GeneratedPlayer {
   std::string cohort;
   int index_in_cohort = 0;
   Point spawn_position_m;
+  InstanceId spawn_instance{};
+  std::string network_profile;  // Empty for none.
   // An extra character, with no cohort, that sends the privileged actions of object_churn and of
   // movement phases of NPCs.
   [[nodiscard]] bool is_operator() const { return cohort.empty(); }

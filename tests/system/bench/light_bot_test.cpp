@@ -40,6 +40,45 @@ TEST_F(LightBotTest, CompletesActionsWithoutViolationAndSkipsMostUpdates) {
   EXPECT_LT(5 * histories_[6].view_update_count, histories_[5].view_update_count);
 }
 
+TEST_F(LightBotTest, PlaysTheEveningsMix) {
+  Scenario scenario = parse_scenario(std::string(base_scenario_text) + R"(
+world_directory = ")" SCENARIO_DIRECTORY R"(/../examples/evening"
+network_profiles = [{ name = "cable", player_percent = 100, round_trip_ms = 40 }]
+cohorts = [{ name = "players", player_count = 12, spawn_zone = "square", interior_count = 2, channel_size = 4, posture_rate_hz = 1 }]
+movement_phases = [{ cohorts = ["players"], window_s = [0, 30], pattern = "stroll", zone = "square" }]
+actions = [{ cohorts = ["players"], window_s = [0, 30], rate_per_player_hz = 0.1, chat_byte_count = 80, mix = { channel_chat = 1 } }]
+[[script_actions]]
+cohorts = ["players"]
+window_s = [0, 30]
+rate_per_player_hz = 1
+calls = [
+  { name = "tip", partner = "nearby_player", argument = [1, 5] }, { name = "wire", partner = "any_player" }, { name = "snack" },
+  { name = "read_texts", argument = [1, 9] }, { name = "count_neighbors" }, { name = "visit", weight = 0.2, argument = [1, 2] }])");
+  scenario.run.has_light_bots = true;
+  start_scenario(scenario);
+  const Report report = finish_and_check();
+  EXPECT_THAT(list_violations(report), IsEmpty());
+  EXPECT_NEAR(report.metrics.at("observer_excess_latency_p99_ms"),
+              report.metrics.at("observer_latency_p99_ms") - 40, 0.1);
+  std::map<std::string, int> success_counts;
+  int refusal_count = 0;
+  for (const CompletedAction& entry : actions_) {
+    const std::string& name =
+        entry.action.has_chat() ? entry.action.chat().channel() : entry.action.script().name();
+    ++(entry.code == proto::RESULT_OK ? success_counts[name] : refusal_count);
+    EXPECT_EQ(entry.action.chat().text().size(), entry.action.has_chat() ? 80 : 0);
+  }
+  EXPECT_THAT(success_counts, testing::SizeIs(6 + 3)) << "expected 6 calls and 3 channels";
+  // Half of the tips would be refused if a bot chose partners in the other interior.
+  EXPECT_LT(refusal_count, success_counts["tip"] / 5);
+  Authority authority;
+  read_dump(disk_, {"/data"}, [&](const proto::DumpEntry& entry) {
+    if (entry.has_record()) std::ignore = authority.apply(LogIndex{entry.index()}, entry.record());
+  });
+  const proto::ShardState state = authority.take_snapshot().to_proto();
+  EXPECT_EQ(std::ranges::count_if(state.objects(), &proto::Object::has_posture), 12);
+}
+
 TEST_F(LightBotTest, FindsStallOfOneLightBot) {
   start_scenario(make_light_scenario());
   cluster_.run_for(1s);

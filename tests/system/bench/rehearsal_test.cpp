@@ -157,7 +157,7 @@ TEST(PositionExchangeTest, PublishesPlayersAndVehiclesOfAnotherShare) {
     EXPECT_EQ(count_riders(), expected_count);
   };
   wait_for_riders(1);
-  EXPECT_THAT(receiver.list_online_players({-500, -700}, 1),
+  EXPECT_THAT(receiver.list_online_players({}, {-500, -700}, 1),
               ElementsAre(testing::Field(&Target::id, sender.get_world().players[1].character)));
   sender.publish_vehicle(1, {});
   wait_for_riders(0);

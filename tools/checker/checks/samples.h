@@ -13,6 +13,7 @@ enum class Series : std::uint8_t {
   move_latency,
   transaction_latency,
   observer_latency,
+  observer_excess_latency,
   stall,
   generator_send_lag,
   generator_stamp_lag,

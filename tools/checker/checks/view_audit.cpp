@@ -262,6 +262,12 @@ class ViewAuditor {
       sample.is_near_handoff = input.is_near_handoff;
       sample.is_cross_owner = input.is_cross_owner;
       samples_.add_sample(Series::observer_latency, sample);
+      const Duration round_trip =
+          observer_.history->impairment.propagation_delay +
+          context_.find_client(actor.number)->history->impairment.propagation_delay;
+      if (round_trip == Duration{}) continue;
+      sample.value -= static_cast<float>(to_milliseconds(round_trip));
+      samples_.add_sample(Series::observer_excess_latency, sample);
     }
   }
 

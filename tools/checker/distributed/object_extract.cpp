@@ -112,10 +112,12 @@ std::string make_extract(const RunContext& context, const ObservableInputs& inpu
   ExtractHeader header{object.id, object.grants, object.stays, list_viewed_details(object.runs)};
   const ClientFacts* client = context.find_client(number);
   if (client != nullptr) {
-    header.client = {.character = object.id,
-                     .cohort = client->history->cohort,
-                     .network_profile = client->history->network_profile,
-                     .connection_events = client->history->connection_events};
+    header.client = {
+        .character = object.id,
+        .cohort = client->history->cohort,
+        .network_profile = client->history->network_profile,
+        .impairment = {.propagation_delay = client->history->impairment.propagation_delay},
+        .connection_events = client->history->connection_events};
   }
   FieldWriter writer;
   writer.write_value(header);

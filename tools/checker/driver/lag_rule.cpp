@@ -56,7 +56,7 @@ void apply_lag_rule(const PassConditions& conditions, Duration client_clock_erro
       criterion.level = "advisory";
     }
     // The other latencies start and end on one clock.
-    if (criterion.metric == "observer_latency_p99_ms" && criterion.value &&
+    if (criterion.metric.starts_with("observer_") && criterion.value &&
         client_clock_error > Duration{}) {
       *criterion.value += to_milliseconds(client_clock_error);
       criterion.has_passed =

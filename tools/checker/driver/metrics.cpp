@@ -8,6 +8,8 @@
 // - move_latency_p99_ms, transaction_latency_p99_ms: Until the sender has the saved result.
 // - observer_latency_p99_ms: Until a sampled client has a state that covers the input, if the actor
 //   is in its near set in the round that saves it.
+// - observer_excess_latency_p99_ms: The same, less half of the round trips of the actor's and the
+//   observer's network profiles. It omits pairs without a round trip.
 // - stall_max_ms: The longest input latency, or gap between updates of the client's moving
 //   character. A requested close ends either.
 // - login_latency_p99_ms: Until the result of the session's first move; includes logins during
@@ -107,10 +109,11 @@ struct SampledMetric {
 };
 
 // clang-format off
-constexpr std::array<SampledMetric, 47> sampled_metrics{{
+constexpr std::array<SampledMetric, 48> sampled_metrics{{
     {"move_latency_p99_ms", Series::move_latency, Reduction::p99, Scope::steady},
     {"transaction_latency_p99_ms", Series::transaction_latency, Reduction::p99, Scope::steady},
     {"observer_latency_p99_ms", Series::observer_latency, Reduction::p99, Scope::steady},
+    {"observer_excess_latency_p99_ms", Series::observer_excess_latency, Reduction::p99, Scope::steady},
     {"login_latency_p99_ms", Series::login_latency, Reduction::p99, Scope::steady},
     {"generator_send_lag_p99_ms", Series::generator_send_lag, Reduction::p99, Scope::all},
     {"generator_stamp_lag_p99_ms", Series::generator_stamp_lag, Reduction::p99, Scope::all},

@@ -15,7 +15,8 @@ constexpr float peak_periods_per_s = 100;
 bool needs_histogram(Series series) {
   using enum Series;
   return series == move_latency || series == transaction_latency || series == observer_latency ||
-         series == login_latency || series == generator_send_lag || series == generator_stamp_lag ||
+         series == observer_excess_latency || series == login_latency ||
+         series == generator_send_lag || series == generator_stamp_lag ||
          series == generator_decode_lag || series == district_crossings;
 }
 
