@@ -9,13 +9,6 @@ constexpr std::size_t growth_divisor = 8;
 constexpr std::size_t block_prefetch_distance = 4;
 constexpr std::size_t element_prefetch_distance = 16;
 
-template <typename Visitor>
-void visit_columns(MotionBlock& target, const MotionBlock& source, Visitor visit) {
-  visit(target.motions, source.motions);
-  visit(target.headings, source.headings);
-  visit(target.members, source.members);
-}
-
 }  // namespace
 
 bool SnapshotBuffer::copy_slice(const ObjectStore& store) {
@@ -33,10 +26,10 @@ bool SnapshotBuffer::copy_slice(const ObjectStore& store) {
   for (ObjectIndex index = begin_index; index < end_index; ++index)
     objects_.push_back(store.get_stale_element(index));
   // This only maps the pages that copy_blocks will write.
-  visit_columns(columns_, columns_, [&](auto& column, const auto& /*source*/) {
-    if (column.empty()) column.reserve(capacity);
-    column.resize(end_index);
-  });
+  constexpr std::size_t byte_count_per_element =
+      MotionBlock::row_byte_count + MotionBlock::row_byte_count / growth_divisor;
+  block_bytes_.reserve(objects_.capacity() * byte_count_per_element);
+  block_bytes_.resize(end_index * byte_count_per_element);
   return false;
 }
 
@@ -59,12 +52,10 @@ void SnapshotBuffer::write_motion(std::span<Object> objects) const {
   for (const BlockHeader& header : headers_) {
     block.tick = header.tick;
     block.step_count = header.step_count;
-    visit_columns(block, columns_, [&](auto& column, const auto& source) {
-      const std::span rows = std::span(source).subspan(offset, header.row_count);
-      column.assign(rows.begin(), rows.end());
-    });
+    const std::span bytes = std::span(block_bytes_).subspan(offset, header.byte_count);
+    block.bytes.assign(bytes.begin(), bytes.end());
     block.write_members(objects);
-    offset += header.row_count;
+    offset += header.byte_count;
   }
 }
 
@@ -84,19 +75,15 @@ void SnapshotBuffer::copy_changed_elements(const ObjectStore& store,
 }
 
 void SnapshotBuffer::copy_blocks(std::span<const MotionBlock> blocks) {
-  visit_columns(columns_, columns_, [](auto& column, const auto& /*source*/) { column.clear(); });
+  block_bytes_.clear();
   headers_.reserve(blocks.size());
   for (std::size_t number = 0; number < blocks.size(); ++number) {
     const MotionBlock& upcoming =
         blocks[std::min(number + block_prefetch_distance, blocks.size() - 1)];
-    prefetch_range(upcoming.motions);
-    prefetch_range(upcoming.headings);
-    prefetch_range(upcoming.members);
+    prefetch_range(upcoming.bytes);
     const MotionBlock& block = blocks[number];
-    headers_.push_back({block.tick, block.step_count, block.members.size()});
-    visit_columns(columns_, block, [](auto& column, const auto& source) {
-      column.insert(column.end(), source.begin(), source.end());
-    });
+    headers_.push_back({block.tick, block.step_count, block.bytes.size()});
+    block_bytes_.insert(block_bytes_.end(), block.bytes.begin(), block.bytes.end());
   }
 }
 

@@ -24,7 +24,7 @@ class SnapshotBuffer {
   struct BlockHeader {
     Tick tick{};
     std::uint32_t step_count = 0;
-    std::size_t row_count = 0;
+    std::size_t byte_count = 0;
   };
 
   void copy_changed_elements(const ObjectStore& store, const std::vector<bool>& changed_flags);
@@ -32,7 +32,7 @@ class SnapshotBuffer {
 
   std::vector<Object> objects_;
   std::vector<BlockHeader> headers_;
-  MotionBlock columns_;  // The rows of all blocks.
+  std::vector<std::byte> block_bytes_;  // MotionBlock::bytes of all blocks.
 };
 
 }  // namespace nimbara

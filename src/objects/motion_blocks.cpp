@@ -1,33 +1,57 @@
 #include "objects/motion_blocks.h"
 
+#include <numeric>
 #include <utility>
 
-#include "core/check.h"
 #include "core/prefetch.h"
 #include "protocol/codec/key_edits.h"
 
 namespace nimbara {
 namespace {
 
-constexpr std::size_t max_edit_count = 64;
+using Columns = MotionBlock::Columns;
 
-void copy_motion(const MotionBlock& block, std::uint32_t row, Object& object) {
-  const auto [x, y] = block.motions[row];
-  const AxisMotion z = block.members[row].z;
+void copy_motion(const MotionBlock& block, const Columns& columns, std::uint32_t position,
+                 Object& object) {
+  const auto [x, y] = columns.motions[position];
+  const AxisMotion z = columns.members[position].z;
   const std::uint32_t step_count = block.step_count;
   object.pose.position = {x.get_position(step_count), y.get_position(step_count),
                           z.get_position(step_count)};
   object.pose.velocity = {x.velocity, y.velocity, z.velocity};
-  object.pose.heading = block.headings[row];
+  object.pose.heading = columns.headings[position];
   object.tick = block.tick;
+}
+
+// The members keep their positions.
+void reserve_rows(std::size_t row_count, MotionBlock& block) {
+  const Columns old = block.get_columns();
+  if (row_count <= old.capacity) return;
+  const std::size_t capacity = row_count + row_count / 8 + (old.capacity > 0 ? 1 : 0);
+  const std::vector<std::byte> old_bytes =
+      std::exchange(block.bytes, std::vector<std::byte>(capacity * MotionBlock::row_byte_count));
+  const Columns columns = block.get_columns();
+  std::iota(std::copy_n(old.positions, old.capacity, columns.positions),
+            columns.positions + capacity, old.capacity);
+  std::copy_n(old.deadlines, old.capacity, columns.deadlines);
+  std::copy_n(old.headings, old.capacity, columns.headings);
+  std::copy_n(old.motions, old.capacity, columns.motions);
+  std::fill(std::copy_n(old.members, old.capacity, columns.members), columns.members + capacity,
+            MotionBlock::Member{});
+}
+
+std::span<const MotionBlock::Member> get_members(const MotionBlock& block) {
+  const Columns columns = block.get_columns();
+  return {columns.members, columns.capacity};
 }
 
 }  // namespace
 
 void MotionBlock::write_members(std::span<Object> objects) const {
-  for (std::uint32_t row = 0; row < members.size(); ++row) {
-    const ObjectIndex index = members[row].index;
-    if (index != absent_object_index) copy_motion(*this, row, objects[index]);
+  const Columns columns = get_columns();
+  for (std::uint32_t position = 0; position < columns.capacity; ++position) {
+    const ObjectIndex index = columns.members[position].index;
+    if (index != absent_object_index) copy_motion(*this, columns, position, objects[index]);
   }
 }
 
@@ -40,9 +64,8 @@ MotionBlocks::BlockNumber MotionBlocks::add_block(std::size_t row_count) {
   unused_numbers_.pop_back();
   MotionBlock& block = blocks_[number];
   ++block.version;
-  block.motions.resize(row_count);
-  block.headings.resize(row_count);
-  block.members.resize(row_count);
+  reserve_rows(row_count, block);
+  block.row_count = static_cast<std::uint32_t>(row_count);
   return number;
 }
 
@@ -55,21 +78,24 @@ void MotionBlocks::unpin_block(BlockNumber number) {
 
 void MotionBlocks::edit_block(BlockNumber number, const KeyEdits& edits) {
   MotionBlock& block = blocks_[number];
-  const auto edit_column = [&]<typename Value>(std::vector<Value>& column) {
-    edits.edit_rows(column, [](const RowKey& /*key*/) { return Value{}; });
-  };
-  edit_column(block.motions);
-  edit_column(block.headings);
-  edit_column(block.members);
+  const std::size_t base_row_count = block.row_count;
+  const std::size_t row_count = edits.get_row_count(base_row_count);
+  reserve_rows(row_count, block);
+  const Columns columns = block.get_columns();
+  free_positions_.assign(columns.positions + base_row_count,
+                         columns.positions + std::max(base_row_count, row_count));
+  for (const std::uint32_t row : edits.leaving_rows)
+    free_positions_.push_back(columns.positions[row]);
+  edits.edit_rows(columns.positions, base_row_count, [&](const RowKey& /*key*/) {
+    const std::uint32_t position = free_positions_.back();
+    free_positions_.pop_back();
+    return position;
+  });
+  std::ranges::copy(free_positions_, columns.positions + row_count);
+  edits.edit_rows(columns.deadlines, base_row_count,
+                  [](const RowKey& /*key*/) { return std::uint16_t{0}; });
+  block.row_count = static_cast<std::uint32_t>(row_count);
   ++block.version;
-  block.edit_count +=
-      static_cast<std::uint32_t>(edits.leaving_rows.size() + edits.entering_rows.size());
-  if (block.edit_count <= max_edit_count) return;
-  block.edit_count = 0;
-  for (std::uint32_t row = 0; row < block.members.size(); ++row) {
-    const ObjectIndex index = block.members[row].index;
-    if (index != absent_object_index) locations_[index].row_hint = row;
-  }
 }
 
 void MotionBlocks::add_member(BlockNumber number, std::uint32_t row, ObjectIndex index,
@@ -81,27 +107,15 @@ void MotionBlocks::add_member(BlockNumber number, std::uint32_t row, ObjectIndex
     motion.add_velocity(pose.velocity.*axis, block.step_count);
     return motion;
   };
-  block.motions[row] = {make_motion(&Vector3::x), make_motion(&Vector3::y)};
-  block.headings[row] = pose.heading;
-  block.members[row] = {make_motion(&Vector3::z), index, object.layers != proto::LAYER_FINE};
-  block.may_have_other_layers |= block.members[row].has_other_layers;
+  const Columns columns = block.get_columns();
+  const std::uint32_t position = columns.positions[row];
+  columns.motions[position] = {make_motion(&Vector3::x), make_motion(&Vector3::y)};
+  columns.headings[position] = pose.heading;
+  columns.members[position] = {make_motion(&Vector3::z), index, object.layers};
+  block.may_have_other_layers |= object.layers != proto::LAYER_FINE;
   ++block.reference_count;
   if (index >= locations_.size()) locations_.resize(index + 1);
-  locations_[index] = {number, row};
-}
-
-std::uint32_t MotionBlocks::find_row(ObjectIndex index) const {
-  Location& location = locations_[index];
-  const std::vector<MotionBlock::Member>& members = blocks_[location.block].members;
-  for (std::uint32_t distance = 0;; ++distance) {
-    NIMBARA_CHECK(distance <= max_edit_count, "block {} lacks element {} near row {}",
-                  location.block, index, location.row_hint);
-    for (const std::uint32_t row : {location.row_hint - distance, location.row_hint + distance}) {
-      if (row >= members.size() || members[row].index != index) continue;
-      if (distance > 0) location.row_hint = row;
-      return row;
-    }
-  }
+  locations_[index] = {number, position};
 }
 
 // Each loop loads what the next one needs for its addresses.
@@ -111,40 +125,40 @@ void MotionBlocks::prefetch_rows(std::span<const ObjectIndex> indexes) const {
   }
   for (const ObjectIndex index : indexes) {
     if (const BlockNumber number = find_block(index); number != no_block)
-      prefetch_range(&blocks_[number], &blocks_[number].members);
+      __builtin_prefetch(&blocks_[number]);
   }
   for (const ObjectIndex index : indexes) {
     const BlockNumber number = find_block(index);
     if (number == no_block) continue;
-    const MotionBlock& block = blocks_[number];
-    const std::size_t row = std::min<std::size_t>(locations_[index].row_hint, block.members.size());
-    __builtin_prefetch(block.members.data() + row);
-    __builtin_prefetch(block.motions.data() + row);
-    __builtin_prefetch(block.headings.data() + row);
+    const Columns columns = blocks_[number].get_columns();
+    const std::uint32_t position = locations_[index].position;
+    __builtin_prefetch(columns.members + position);
+    __builtin_prefetch(columns.motions + position);
+    __builtin_prefetch(columns.headings + position);
   }
 }
 
 void MotionBlocks::write_back(ObjectIndex index, Object& object) const {
-  copy_motion(blocks_[locations_[index].block], find_row(index), object);
+  const auto [number, position] = locations_[index];
+  copy_motion(blocks_[number], blocks_[number].get_columns(), position, object);
 }
 
 void MotionBlocks::release_member(ObjectIndex index, Object& object) {
-  const BlockNumber number = locations_[index].block;
-  const std::uint32_t row = find_row(index);
-  copy_motion(blocks_[number], row, object);
-  blocks_[number].members[row].index = absent_object_index;
-  locations_[index] = {};
+  const auto [number, position] = std::exchange(locations_[index], {});
+  const Columns columns = blocks_[number].get_columns();
+  copy_motion(blocks_[number], columns, position, object);
+  columns.members[position].index = absent_object_index;
   unpin_block(number);
 }
 
 void MotionBlocks::write_back_all(std::span<Object> objects) const {
-  const auto get_members = [&](std::size_t number) {
-    return std::span(blocks_[std::min(number, blocks_.size() - 1)].members);
+  const auto get_later_block = [&](std::size_t number) -> const MotionBlock& {
+    return blocks_[std::min(number, blocks_.size() - 1)];
   };
   for (std::size_t number = 0; number < blocks_.size(); ++number) {
-    prefetch_range(get_members(number + 2));
-    prefetch_range(blocks_[number].motions);
-    for (const MotionBlock::Member& member : get_members(number + 1)) {
+    prefetch_range(get_members(get_later_block(number + 2)));
+    prefetch_range(blocks_[number].bytes);
+    for (const MotionBlock::Member& member : get_members(get_later_block(number + 1))) {
       if (member.index == absent_object_index) continue;
       __builtin_prefetch(&objects[member.index].tick, 1);
       __builtin_prefetch(&objects[member.index].pose.heading, 1);

@@ -1,4 +1,4 @@
-// The poses of moving objects, in the order of their latest slices.
+// The poses of moving objects, grouped by their latest slices.
 //
 // Loading an Object costs more than all other work on its row. So the log keeps one block per
 // slice, and an Object's position, velocity, heading and tick are outdated while it is a member.
@@ -30,6 +30,8 @@ struct AxisMotion {
   }
 };
 
+// A member keeps its *position* in the columns while other rows of its slice leave and enter. So an
+// edit shifts 6 bytes per row, and a lookup of an object needs no search.
 struct alignas(64) MotionBlock {
   struct HorizontalMotion {
     AxisMotion x;
@@ -38,10 +40,34 @@ struct alignas(64) MotionBlock {
   // What a step on level ground does not read.
   struct Member {
     AxisMotion z;
-    ObjectIndex index = absent_object_index;  // Absent if the row is vacant.
-    bool has_other_layers = false;            // Than exactly LAYER_FINE.
+    ObjectIndex index =
+        absent_object_index;  // Absent if the position is unused, or its row vacant.
+    std::uint8_t layers = 0;
   };
+  // Each has `capacity` elements. A row is vacant until its key is checked, and after its release.
+  struct Columns {
+    std::uint32_t capacity = 0;
+    std::uint32_t* positions = nullptr;  // By row. The unused positions follow the last row.
+    // By row: the last step_count, modulo 65,536, at which the member is surely in its cell.
+    std::uint16_t* deadlines = nullptr;
+    // By position.
+    std::uint16_t* headings = nullptr;
+    HorizontalMotion* motions = nullptr;
+    Member* members = nullptr;
+  };
+  static constexpr std::size_t row_byte_count =
+      sizeof(std::uint32_t) + 2 * sizeof(std::uint16_t) + sizeof(HorizontalMotion) + sizeof(Member);
 
+  // The pointers are valid until the next edit. Nothing may write through those of a const block.
+  [[nodiscard]] Columns get_columns() const {
+    const auto capacity = static_cast<std::uint32_t>(bytes.size() / row_byte_count);
+    auto* const positions = reinterpret_cast<std::uint32_t*>(const_cast<std::byte*>(bytes.data()));
+    auto* const deadlines = reinterpret_cast<std::uint16_t*>(positions + capacity);
+    std::uint16_t* const headings = deadlines + capacity;
+    auto* const motions = reinterpret_cast<HorizontalMotion*>(headings + capacity);
+    return {capacity, positions, deadlines,
+            headings, motions,   reinterpret_cast<Member*>(motions + capacity)};
+  }
   // Sets the position, velocity, heading and tick of each member in `objects`.
   void write_members(std::span<Object> objects) const;
 
@@ -50,16 +76,13 @@ struct alignas(64) MotionBlock {
   std::uint64_t batch_number = 0;     // The number of the latest batch with a slice for this block.
   std::uint32_t reference_count = 0;  // The occupied rows, plus 1 while it is pinned.
   std::uint32_t step_count = 0;
-  std::uint32_t safe_step_count = 0;  // Further steps that need no visit of the rows.
-  std::uint32_t edit_count = 0;       // Since the members' row hints were last exact.
-  bool may_have_other_layers = false;
-
-  // Each has one row per key of the slice. A row is vacant until its key is checked, and after its
-  // release.
-  std::vector<HorizontalMotion> motions;
-  std::vector<std::uint16_t> headings;
-  std::vector<Member> members;
+  std::uint32_t row_count = 0;
+  std::uint16_t safe_step_count = 0;   // Further steps that pass no deadline.
+  bool has_deadlines = false;          // Otherwise each step visits every row.
+  bool may_have_other_layers = false;  // Than exactly LAYER_FINE.
+  std::vector<std::byte> bytes;        // All columns, so that a small block has few cache lines.
 };
+static_assert(sizeof(MotionBlock) == 64);
 
 class MotionBlocks {
  public:
@@ -98,17 +121,14 @@ class MotionBlocks {
  private:
   struct Location {
     BlockNumber block = no_block;
-    // Within the block's edit_count of the row. Updating it for each edit would miss the cache once
-    // for every later row.
-    std::uint32_t row_hint = 0;
+    std::uint32_t position = 0;
   };
-
-  [[nodiscard]] std::uint32_t find_row(ObjectIndex index) const;
 
   std::vector<MotionBlock> blocks_;
   std::vector<BlockNumber> unused_numbers_;
-  mutable std::vector<Location> locations_;  // By ObjectIndex.
+  std::vector<Location> locations_;  // By ObjectIndex.
   std::uint64_t last_batch_number_ = 0;
+  std::vector<std::uint32_t> free_positions_;  // A buffer of edit_block.
 };
 
 }  // namespace nimbara

@@ -124,6 +124,7 @@ HashSet<ObjectId> stamp_items_in_transit(ObjectStore& store, const StoreEditor& 
 void erase_repeated_changes(ApplyResult& result) {
   HashSet<ObjectId> ids;
   std::erase_if(result.changes, [&](const auto& change) { return !ids.insert(change.id).second; });
+  std::erase_if(result.steps, [&](const auto& step) { return ids.contains(step.row.id); });
 }
 
 }  // namespace

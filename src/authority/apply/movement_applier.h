@@ -18,8 +18,8 @@ class MovementApplier {
 
   // Changes no object. Throws Rejection.
   void check_rows();
-  // Call it after check_rows, before the store changes again. Adds to `result` the changes of the
-  // objects that `editor` has not touched.
+  // Call it after check_rows, before the store changes again. Adds to `result` the changes and
+  // steps of the objects that `editor` has not touched.
   void move_objects(const StoreEditor& editor, ApplyResult& result);
 
  private:
@@ -30,11 +30,15 @@ class MovementApplier {
     std::uint32_t row = 0;
     ObjectIndex index = absent_object_index;
   };
-  // A row that ApplyResult::changes must list.
-  struct NotableRow {
+  // A member whose step has ended outside `cell`.
+  struct Departure {
     ObjectIndex index = 0;
     Cell cell;
-    bool has_left_cell = false;
+  };
+  // A row that has passed its deadline.
+  struct DueRow {
+    const Slice* slice = nullptr;
+    std::uint32_t row = 0;
   };
 
   // Gives `slice` a block with one row for each of its keys.
@@ -42,9 +46,14 @@ class MovementApplier {
   void edit_block(const Slice& slice);
   void collect_vacant_rows(const Slice& slice, const MotionBlock& block);
   void check_vacant_rows();
-  void step_block(const Slice& slice);
-  void collect_notable_rows(Cell cell, std::uint32_t max_safe_step_count, MotionBlock& block);
-  void finish_notable_rows(const StoreEditor& editor, ApplyResult& result);
+  void prefetch_players(std::span<const Slice* const> slices, ApplyResult& result) const;
+  void step_block(const Slice& slice, MotionBlock& block);
+  // For a block with deadlines, after its step.
+  void collect_due_rows(const Slice& slice, MotionBlock& block);
+  void check_due_rows();
+  // For a block without deadlines, after its step.
+  void visit_rows(const Slice& slice, MotionBlock& block, ApplyResult& result);
+  void finish_changes(const StoreEditor& editor, ApplyResult& result);
 
   ObjectStore& store_;
   MotionBlocks& blocks_;
@@ -54,7 +63,8 @@ class MovementApplier {
   std::span<Slice> slices_;
   std::vector<BlockNumber> pinned_numbers_;
   std::vector<VacantRow> vacant_rows_;
-  std::vector<NotableRow> notable_rows_;
+  std::vector<DueRow> due_rows_;
+  std::vector<Departure> departures_;
   KeyEdits edits_;  // The edits of the slice in prepare_block.
 };
 

@@ -7,6 +7,7 @@
 
 #include "authority/state/transfer_state.h"
 #include "objects/object.h"
+#include "protocol/codec/pose_rows.h"
 #include "protocol/codec/slice_list.h"
 
 namespace nimbara {
@@ -27,15 +28,24 @@ struct ApplyResult {
   struct Change {
     ObjectId id{};                    // No longer in the store if it was deleted or sent.
     std::optional<Placement> before;  // Absent for a new object.
-    bool is_movement_only = false;    // Its row in the slice of before->fine_cell is the change.
+    bool is_movement_only = false;    // Its row took it out of before->fine_cell, and nothing else.
+  };
+  // The state of an object after a step within one fine cell, so that no reader looks it up.
+  struct Step {
+    PoseRow row;
+    Epoch epoch{};
+    Cell fine_cell;
+    std::uint8_t layers = 0;
   };
 
   proto::Verdict verdict = proto::VERDICT_ACCEPTED;
   std::string rejection_detail;
   std::optional<int> rejected_transaction_index;  // As Rejection::transaction_index.
-  // Each changed object once, except those that only moved within one fine cell and have no layer
-  // but LAYER_FINE. Empty for CreateWorld. A grant is not a change.
+  // Each changed object once, except those that only moved within one fine cell. Empty for
+  // CreateWorld. A grant is not a change.
   std::vector<Change> changes;
+  // The objects that only moved within one fine cell, unless their layers are exactly LAYER_FINE.
+  std::vector<Step> steps;
   std::shared_ptr<const SliceList> slices;        // The slices of a batch; null if it has none.
   std::vector<ObjectId> granted_roots;            // Whole groups; the store has their new grants.
   std::vector<PartitionId> former_partitions;     // Parallel to granted_roots.

@@ -20,6 +20,10 @@ bool is_online_character(const Object& object) {
   return (object.layers & proto::LAYER_COARSE) != 0 && object.data->has_input();
 }
 
+bool has_moved(const TrailSample* last, const TrailSample& sample) {
+  return last == nullptr || sample.position != last->position || sample.instance != last->instance;
+}
+
 }  // namespace
 
 void CharacterTrails::handle_applied(const proto::Record& record, const ApplyResult& result) {
@@ -30,36 +34,48 @@ void CharacterTrails::handle_applied(const proto::Record& record, const ApplyRes
     clock_step_time_us_ = time_us;
   }
   clocks_ = clocks;
-  // A loop of lookups alone keeps several cache misses in flight.
-  for (const ApplyResult::Change& change : result.changes) {
-    const auto entry = trails_.find(change.id);
-    if (entry != trails_.end()) entry->second.prefetch_end();
-  }
+  record_steps(result.steps);
   for (const ApplyResult::Change& change : result.changes) {
     const Object* object = authority_.get_store().find(change.id);
     if (object == nullptr || (object->layers & proto::LAYER_COARSE) == 0) continue;
     // Only characters have trails, and reading `data` would miss the cache.
-    if (!trails_.contains(change.id) && !is_online_character(*object)) continue;
-    Trail& trail = get_trail(change, object->epoch);
+    if (trails_.find_last_sample(change.id) == nullptr && !is_online_character(*object)) continue;
+    restart_at_login(change, object->epoch);
     TrailSample sample = make_sample(*object);
     if (!change.before && record.has_import_entries()) {
       sample.source_shard = ShardId{record.import_entries().source_shard()};
     }
-    if (trail.is_empty() || sample.source_shard ||
-        sample.position != trail.get_last_sample().position ||
-        sample.instance != trail.get_last_sample().instance) {
-      trail.add_sample(sample);
-    }
+    if (sample.source_shard || has_moved(trails_.find_last_sample(change.id), sample))
+      trails_.add_sample(change.id, sample);
   }
   if (!result.sealed_groups.empty()) record_departures(result);
   if (time_us >= next_expiry_time_us_) expire_samples();
 }
 
+void CharacterTrails::record_steps(std::span<const ApplyResult::Step> steps) {
+  // A loop of lookups alone keeps several cache misses in flight.
+  for (const ApplyResult::Step& step : steps) {
+    if (const TrailSample* last = trails_.find_last_sample(step.row.id))
+      __builtin_prefetch(last + 1, 1);
+  }
+  TrailSample sample{.world_time_us = authority_.get_metadata().world_time_us,
+                     .index = get_event_index(authority_.get_metadata())};
+  for (const auto& [row, epoch, cell, layers] : steps) {
+    if ((layers & proto::LAYER_COARSE) == 0) continue;
+    const TrailSample* last = trails_.find_last_sample(row.id);
+    if (last == nullptr && !is_online_character(authority_.get_store().get(row.id))) continue;
+    sample.epoch = epoch;
+    sample.instance = cell.instance;
+    sample.position = row.position;
+    if (has_moved(last, sample)) trails_.add_sample(row.id, sample);
+  }
+}
+
 void CharacterTrails::handle_state_replaced() {
-  trails_.clear();
+  trails_ = {};
   clocks_.reset();
   for (const Object& object : authority_.get_store().get_elements()) {
-    if (is_online_character(object)) trails_[object.id].add_sample(make_sample(object));
+    if (is_online_character(object)) trails_.add_sample(object.id, make_sample(object));
   }
 }
 
@@ -124,18 +140,15 @@ proto::TrailReply CharacterTrails::make_reply(const proto::TrailRequest& request
   reply.set_shard(authority_.get_metadata().definition->shard());
   reply.set_clock_step_index(to_number(clock_step_index_));
   reply.set_has_departed(authority_.get_store().find(character) == nullptr);
-  const auto entry = trails_.find(character);
-  if (entry == trails_.end()) return reply;
-  const std::vector<TrailSample> samples = entry->second.decode_samples();
-  for (const TrailSample& sample : std::views::reverse(samples)) {
-    if (sample.epoch >= Epoch{request.before_epoch()}) continue;
+  trails_.visit_samples(character, [&](const TrailSample& sample) {
+    if (sample.epoch >= Epoch{request.before_epoch()}) return true;
     proto::TrailReply::Sample& message = *reply.add_samples();
     message.set_world_time_us(sample.world_time_us);
     message.set_index(to_number(sample.index));
     message.set_instance(to_number(sample.instance));
     if (sample.position) *message.mutable_position() = to_proto(*sample.position);
-    if (sample.world_time_us <= request.start_world_time_us()) break;
-    if (!sample.source_shard) continue;
+    if (sample.world_time_us <= request.start_world_time_us()) return false;
+    if (!sample.source_shard) return true;
     reply.set_source_shard(to_number(*sample.source_shard));
     reply.set_import_epoch(to_number(sample.epoch));
     if (const auto stay = imported_trails_.find({character, sample.epoch});
@@ -143,8 +156,8 @@ proto::TrailReply CharacterTrails::make_reply(const proto::TrailRequest& request
       (*reply.add_earlier_stays() = stay->second).clear_earlier_stays();
       reply.mutable_earlier_stays()->MergeFrom(stay->second.earlier_stays());
     }
-    break;
-  }
+    return false;
+  });
   return reply;
 }
 
@@ -157,13 +170,10 @@ TrailSample CharacterTrails::make_sample(const Object& character) const {
           get_event_index(authority_.get_metadata())};
 }
 
-Trail& CharacterTrails::get_trail(const ApplyResult::Change& change, Epoch epoch) {
-  Trail& trail = trails_[change.id];
-  if (change.before && change.before->layers == 0) {
-    trail = {};
-    trail.add_sample({.epoch = epoch});
-  }
-  return trail;
+void CharacterTrails::restart_at_login(const ApplyResult::Change& change, Epoch epoch) {
+  if (!change.before || change.before->layers != 0) return;
+  trails_.erase_trail(change.id);
+  trails_.add_sample(change.id, {.epoch = epoch});
 }
 
 // A record may teleport a character and seal it. The sealed position holds until the import.
@@ -179,7 +189,9 @@ void CharacterTrails::record_departures(const ApplyResult& result) {
   }
   for (const ApplyResult::Change& change : result.changes) {
     const auto entry = samples.find(change.id);
-    if (entry != samples.end()) get_trail(change, entry->second.epoch).add_sample(entry->second);
+    if (entry == samples.end()) continue;
+    restart_at_login(change, entry->second.epoch);
+    trails_.add_sample(change.id, entry->second);
   }
 }
 
@@ -194,13 +206,10 @@ void CharacterTrails::expire_samples() {
     auto& stays = *trail.mutable_earlier_stays();
     while (!stays.empty() && stays.rbegin()->world_time_us() < start_time_us) stays.RemoveLast();
   }
-  boost::unordered::erase_if(trails_, [&](auto& entry) {
-    Trail& trail = entry.second;
-    trail.expire_samples(start_time_us);
-    if (trail.get_last_sample().world_time_us > start_time_us) return false;
-    const Object* object = authority_.get_store().find(entry.first);
-    return object == nullptr || !is_online_character(*object);
-  });
+  for (const ObjectId id : trails_.expire_samples(start_time_us)) {
+    const Object* object = authority_.get_store().find(id);
+    if (object == nullptr || !is_online_character(*object)) trails_.erase_trail(id);
+  }
 }
 
 }  // namespace nimbara::shard

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "authority/apply/authority.h"
-#include "log/feed/trail.h"
+#include "log/feed/trail_table.h"
 #include "protocol/shard.pb.h"
 
 namespace nimbara::shard {
@@ -38,13 +38,14 @@ class CharacterTrails {
   [[nodiscard]] bool has_clock_step(Clocks clocks, bool is_leader_start) const;
   [[nodiscard]] proto::TrailReply make_reply(const proto::TrailRequest& request) const;
   [[nodiscard]] TrailSample make_sample(const Object& character) const;
+  void record_steps(std::span<const ApplyResult::Step> steps);
   // Starts a new trail if `change` is a login.
-  [[nodiscard]] Trail& get_trail(const ApplyResult::Change& change, Epoch epoch);
+  void restart_at_login(const ApplyResult::Change& change, Epoch epoch);
   void record_departures(const ApplyResult& result);
   void expire_samples();
 
   const Authority& authority_;
-  HashMap<ObjectId, Trail> trails_;  // None is empty.
+  TrailTable trails_;
   std::int64_t next_expiry_time_us_ = 0;
   std::optional<Clocks> clocks_;  // Those of the latest record.
   LogIndex clock_step_index_{};   // As in TrailReply; 0 once the step is older than every trail.

@@ -23,8 +23,8 @@ void add_slices(std::shared_ptr<const SliceList> slices, FeedEntry& entry) {
   entry.slice_list = std::move(slices);
   for (const SliceList::Slice& slice : entry.slices) {
     entry.byte_count += sizeof slice + slice.body.size();
-    // Edits fill the key buffers that the entries share, and half of each buffer is a copy.
-    if (slice.has_edits()) entry.byte_count += 2 * slice.keys.size_bytes();
+    // Edits fill the key buffers that the entries share, and a quarter of each is a copy.
+    if (slice.has_edits()) entry.byte_count += slice.keys.size_bytes() * 4 / 3;
   }
 }
 
@@ -41,24 +41,21 @@ void add_departures(const ShardMetadata& metadata, const ApplyResult& result, Fe
   }
 }
 
-bool is_step_within_cell(const ApplyResult::Change& change, const Object& object) {
-  return change.is_movement_only && change.before &&
-         change.before->fine_cell == get_cell(object.pose, fine_cell_shift);
+void add_steps(std::span<const ApplyResult::Step> steps, FeedEntry& entry) {
+  PoseList& poses = entry.poses;
+  poses.rows.reserve(steps.size());
+  poses.bytes.reserve(steps.size() * typical_pose_row_byte_count);
+  for (const ApplyResult::Step& step : steps)
+    poses.add_step(step.row, {step.layers, step.fine_cell});
+  entry.byte_count += poses.blocks.capacity() * sizeof(PoseList::Block) +
+                      poses.rows.capacity() * sizeof(PoseList::Row) + poses.bytes.capacity();
 }
 
 void add_changes(const ObjectStore& store, const ApplyResult& result, FeedEntry& entry) {
-  std::size_t step_count = 0;
   for (const ApplyResult::Change& change : result.changes) {
-    const Object* object = store.find(change.id);
-    if (object != nullptr && is_step_within_cell(change, *object)) {
-      ++step_count;
-    } else if (object != nullptr) {
-      prefetch_data_copy(*object);
-    }
+    if (const Object* object = store.find(change.id)) prefetch_data_copy(*object);
   }
-  entry.poses.rows.reserve(step_count);
-  entry.poses.bytes.reserve(step_count * typical_pose_row_byte_count);
-  entry.changes.reserve(result.changes.size() - step_count);
+  entry.changes.reserve(result.changes.size());
   for (const ApplyResult::Change& change : result.changes) {
     const Object* object = store.find(change.id);
     if (object == nullptr) {
@@ -67,18 +64,13 @@ void add_changes(const ObjectStore& store, const ApplyResult& result, FeedEntry&
       if (departure == entry.departures.end()) continue;
       departure->second.before = change.before;
       departure->second.may_be_changed |= !change.before;
-    } else if (is_step_within_cell(change, *object)) {
-      entry.poses.add_step(*object, *change.before);
     } else {
       entry.changes.push_back({change, *object});
       // A step keeps the data, which the store or the entry that last changed it accounts for.
       if (!change.is_movement_only) entry.byte_count += estimate_byte_count(*object->data);
     }
   }
-  entry.byte_count += entry.changes.capacity() * sizeof(FeedEntry::Change) +
-                      entry.poses.blocks.capacity() * sizeof(PoseList::Block) +
-                      entry.poses.rows.capacity() * sizeof(PoseList::Row) +
-                      entry.poses.bytes.capacity();
+  entry.byte_count += entry.changes.capacity() * sizeof(FeedEntry::Change);
 }
 
 }  // namespace
@@ -121,21 +113,19 @@ FeedEntry make_feed_entry(const Authority& authority, const proto::Record& recor
   entry.byte_count += entry.header.ByteSizeLong();
   add_departures(metadata, result, entry);
   if (result.slices) add_slices(result.slices, entry);
+  add_steps(result.steps, entry);
   add_changes(authority.get_store(), result, entry);
   return entry;
 }
 
-void PoseList::add_step(const Object& object, const Placement& placement) {
+void PoseList::add_step(const PoseRow& row, const Placement& placement) {
   if (blocks.empty() || blocks.back().placement.fine_cell != placement.fine_cell ||
       blocks.back().placement.layers != placement.layers) {
     blocks.push_back({placement});
   }
   ++blocks.back().row_count;
-  const Pose& pose = object.pose;
-  append_pose_row({object.id, pose.position, pose.velocity, pose.heading, object.last_move_sequence,
-                   object.posture},
-                  bytes);
-  rows.push_back({object.id, bytes.size()});
+  append_pose_row(row, bytes);
+  rows.push_back({row.id, bytes.size()});
 }
 
 }  // namespace nimbara::shard

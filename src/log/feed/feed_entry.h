@@ -24,7 +24,7 @@ struct PoseList {
     std::size_t end_offset = 0;  // In `bytes`.
   };
 
-  void add_step(const Object& object, const Placement& placement);
+  void add_step(const PoseRow& row, const Placement& placement);
 
   std::vector<Block> blocks;
   std::vector<Row> rows;
@@ -52,7 +52,7 @@ struct FeedEntry {
   std::shared_ptr<const SliceList> slice_list;  // Owns `slices`.
   std::span<const SliceList::Slice> slices;
   PoseList poses;
-  std::vector<Change> changes;  // Those of ApplyResult that `poses` lacks.
+  std::vector<Change> changes;
   HashMap<ObjectId, Departure> departures;
   std::size_t byte_count = sizeof(FeedEntry);  // An estimate of its memory.
 };

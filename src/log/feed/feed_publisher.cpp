@@ -51,10 +51,13 @@ void FeedPublisher::handle_applied(const proto::Record& record, const ApplyResul
     return handle_state_replaced();
   }
   auto entry = std::make_shared<const FeedEntry>(make_feed_entry(authority_, record, result));
+  std::vector<TopicIndex::Move> moves;
+  moves.reserve(entry->changes.size());
   for (const FeedEntry::Change& change : entry->changes) {
-    index_.move_object(change.id, change.before.value_or(Placement{}),
-                       change.object ? get_placement(*change.object) : Placement{});
+    moves.push_back({change.id, change.before.value_or(Placement{}),
+                     change.object ? get_placement(*change.object) : Placement{}});
   }
+  index_.move_objects(moves);
   if (service_) {
     publish_entry(entry, service_->sealed_roots.handle_applied(record, result));
   } else {

@@ -33,21 +33,46 @@ std::vector<Topic> collect_changed_topics(const proto::Subscribe& subscribe) {
 void TopicIndex::rebuild_index() {
   member_ids_.clear();
   for (const Object& object : store_.get_elements()) {
-    if (object.layers != 0) move_object(object.id, {}, get_placement(object));
+    for (const Topic& topic : collect_cell_topics(get_placement(object)))
+      member_ids_[topic].insert(object.id);
   }
 }
 
-void TopicIndex::move_object(ObjectId id, const Placement& before, const Placement& after) {
-  const TopicList old_topics = collect_cell_topics(before);
-  const TopicList new_topics = collect_cell_topics(after);
-  for (const Topic& topic : old_topics) {
-    if (std::ranges::count(new_topics, topic) != 0) continue;
-    HashSet<ObjectId>& ids = member_ids_[topic];
-    ids.erase(id);
-    if (ids.empty()) member_ids_.erase(topic);
+void TopicIndex::move_objects(std::span<const Move> moves) {
+  struct Edit {
+    Topic topic;
+    ObjectId id{};
+    bool is_insertion = false;
+    const HashSet<ObjectId>* ids = nullptr;
+  };
+  std::vector<Edit> edits;
+  for (const auto& [id, before, after] : moves) {
+    if (before.layers == after.layers && before.fine_cell == after.fine_cell) continue;
+    const TopicList old_topics = collect_cell_topics(before);
+    const TopicList new_topics = collect_cell_topics(after);
+    for (const Topic& topic : old_topics) {
+      if (std::ranges::count(new_topics, topic) == 0) edits.push_back({topic, id, false});
+    }
+    for (const Topic& topic : new_topics) {
+      if (std::ranges::count(old_topics, topic) == 0) edits.push_back({topic, id, true});
+    }
   }
-  for (const Topic& topic : new_topics) {
-    if (std::ranges::count(old_topics, topic) == 0) member_ids_[topic].insert(id);
+  // An edit has four dependent cache misses. Those of different edits overlap in these two loops.
+  for (Edit& edit : edits) {
+    const auto entry = member_ids_.find(edit.topic);
+    if (entry != member_ids_.end()) edit.ids = &entry->second;
+  }
+  for (const Edit& edit : edits) {
+    if (edit.ids == nullptr) continue;
+    if (const auto id = edit.ids->find(edit.id); id != edit.ids->end()) __builtin_prefetch(&*id);
+  }
+  for (const Edit& edit : edits) {
+    HashSet<ObjectId>& ids = member_ids_[edit.topic];
+    if (edit.is_insertion) {
+      ids.insert(edit.id);
+    } else if (ids.erase(edit.id); ids.empty()) {
+      member_ids_.erase(edit.topic);
+    }
   }
 }
 

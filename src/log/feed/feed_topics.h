@@ -34,7 +34,12 @@ class TopicIndex {
 
   void rebuild_index();
   // An absent object has no layers.
-  void move_object(ObjectId id, const Placement& before, const Placement& after);
+  struct Move {
+    ObjectId id{};
+    Placement before;
+    Placement after;
+  };
+  void move_objects(std::span<const Move> moves);
   void append_members(const Topic& topic, std::vector<ObjectId>& ids) const;
   // Returns 0 for a holder topic.
   [[nodiscard]] std::size_t count_cell_members(const Topic& topic) const;

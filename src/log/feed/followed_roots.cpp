@@ -28,7 +28,10 @@ PoseList FollowedRoots::collect_steps(const FeedEntry& entry) {
     const Object& root = store_.get(id);
     // Also a step with zero velocity, because the rows of a replay are relative to its result.
     if (root.partition == PartitionId{batch.partition()} && root.tick == Tick{batch.tick()}) {
-      steps.add_step(root, {.fine_cell = cell});
+      const Pose& pose = root.pose;
+      steps.add_step(
+          {id, pose.position, pose.velocity, pose.heading, root.last_move_sequence, root.posture},
+          {.fine_cell = cell});
     }
   }
   return steps;

@@ -32,7 +32,7 @@ void StepTracker::record_earlier_steps(const StepHistory& history) {
 }
 
 void StepTracker::record_batch(SessionId session, const proto::BatchHeader& header) {
-  auto& [partitions, granted_roots, grant_coverages] = sessions_[session];
+  auto& [partitions, granted_roots, grant_coverages, min_covered_slot] = sessions_[session];
   if (header.type() == proto::BATCH_EARLY_STEP) {
     PartitionSteps& steps = partitions[PartitionId{header.partition()}];
     steps.early_slot = header.slot();
@@ -46,20 +46,29 @@ void StepTracker::record_batch(SessionId session, const proto::BatchHeader& head
       return std::max(entry.second.slot, entry.second.early_slot) + max_tracked_lag_slot_count <
              header.slot();
     });
-    std::erase_if(grant_coverages, [&](const auto& entry) {
-      return entry.second.covered_slot + max_tracked_lag_slot_count < header.slot();
-    });
+    if (min_covered_slot + max_tracked_lag_slot_count >= header.slot()) return;
+    min_covered_slot = header.slot();
+    for (auto entry = grant_coverages.begin(); entry != grant_coverages.end();) {
+      const std::uint64_t slot = entry->second.covered_slot;
+      if (slot + max_tracked_lag_slot_count < header.slot()) {
+        entry = grant_coverages.erase(entry);
+      } else {
+        min_covered_slot = std::min(min_covered_slot, slot);
+        ++entry;
+      }
+    }
   }
 }
 
 void StepTracker::record_grant(SessionId session, LogIndex index, std::span<const ObjectId> roots,
                                const Coverage& coverage, std::uint64_t current_slot) {
-  auto& [partitions, granted_roots, grant_coverages] = sessions_[session];
+  auto& [partitions, granted_roots, grant_coverages, min_covered_slot] = sessions_[session];
   granted_roots.erase(granted_roots.begin(), granted_roots.lower_bound(current_slot));
   std::ranges::copy(
       roots, std::back_inserter(granted_roots[std::max(coverage.covered_slot, current_slot)]));
   if (coverage.covered_slot == 0 && coverage.unsaved_postponements_us.empty()) return;
   Coverage& own_coverage = grant_coverages[index] = {coverage.covered_slot};
+  min_covered_slot = std::min(min_covered_slot, coverage.covered_slot);
   for (const ObjectId id : roots) {
     if (coverage.advanced_roots.contains(id)) own_coverage.advanced_roots.insert(id);
     if (const auto entry = coverage.unsaved_postponements_us.find(id);
@@ -93,7 +102,7 @@ StepTracker::Coverage StepTracker::take_steps(SessionId session, const ApplyResu
                                               std::uint64_t current_slot) {
   const auto entry = sessions_.extract(session);
   if (!entry) return {};
-  auto& [partitions, granted_roots, grant_coverages] = entry.mapped();
+  auto& [partitions, granted_roots, grant_coverages, min_covered_slot] = entry.mapped();
   std::erase_if(grant_coverages,
                 [](const auto& granted) { return granted.second.advanced_roots.empty(); });
   Coverage coverage;

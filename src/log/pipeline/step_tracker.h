@@ -44,6 +44,7 @@ class StepTracker {
     // By the highest slot that their former owner can have stepped; without past slots.
     std::map<std::uint64_t, std::vector<ObjectId>> granted_roots;
     std::map<LogIndex, Coverage> grant_coverages;
+    std::uint64_t min_covered_slot = 0;  // At most that of each of grant_coverages.
   };
 
   [[nodiscard]] Coverage take_steps(SessionId session, const ApplyResult& result,

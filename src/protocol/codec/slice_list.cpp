@@ -1,14 +1,28 @@
 #include "protocol/codec/slice_list.h"
 
+#include <utility>
+
 #include "core/prefetch.h"
 #include "protocol/codec/change_columns.h"
 #include "protocol/codec/slice_converter.h"
 
 namespace nimbara {
 
-// Append-only: `keys` never exceeds its first capacity, so the spans of earlier steps stay valid.
+// Append-only, so the spans of earlier steps stay valid. Unlike a vector, it writes each key once.
 struct SliceList::KeyBuffer {
-  std::vector<RowKey> keys;
+  explicit KeyBuffer(std::size_t capacity)
+      : capacity(capacity), keys(std::allocator<RowKey>().allocate(capacity)) {}
+  KeyBuffer(const KeyBuffer&) = delete;
+  KeyBuffer& operator=(const KeyBuffer&) = delete;
+  ~KeyBuffer() { std::allocator<RowKey>().deallocate(keys, capacity); }
+
+  [[nodiscard]] RowKey* take_keys(std::size_t count) {
+    return keys + std::exchange(used_count, used_count + count);
+  }
+
+  std::size_t capacity;
+  std::size_t used_count = 0;
+  RowKey* keys;
 };
 
 std::shared_ptr<SliceList> SliceList::read_batch(const proto::Batch& batch,
@@ -32,6 +46,7 @@ std::shared_ptr<SliceList> SliceList::read_batch(const proto::Batch& batch,
 // Until read_bodies, a slice has the keys of its base, and an edit_byte_count of 0 or 1.
 std::optional<std::size_t> SliceList::read_slices(std::span<const Slice> bases) {
   slices_.reserve(bases.size() + bases.size() / 16 + 1);
+  prefetch_range(bases);
   std::size_t key_count = 0;
   VarintReader reader(bytes_);
   while (reader.get_remaining_byte_count() > 0) {
@@ -59,23 +74,21 @@ std::optional<std::size_t> SliceList::read_slices(std::span<const Slice> bases) 
   return reader.has_failed() ? std::nullopt : std::optional(key_count);
 }
 
-// A full buffer is replaced by one with the keys of this step, and room for as many again.
+// A full buffer is replaced by one with the keys of this step, and room for three times as many.
 RowKey* SliceList::allocate_keys(std::size_t key_count) {
-  if (!key_buffer_ || key_buffer_->keys.capacity() - key_buffer_->keys.size() < key_count) {
+  if (!key_buffer_ || key_buffer_->capacity - key_buffer_->used_count < key_count) {
     std::size_t kept_count = 0;
     for (const Slice& slice : slices_) kept_count += slice.has_edits() ? 0 : slice.keys.size();
-    key_buffer_ = std::make_shared<KeyBuffer>();  // The previous step still owns the old one.
-    std::vector<RowKey>& keys = key_buffer_->keys;
-    keys.reserve(2 * (kept_count + key_count));
+    // The previous step still owns the old one.
+    key_buffer_ = std::make_shared<KeyBuffer>(4 * (kept_count + key_count));
     for (Slice& slice : slices_) {
       if (slice.has_edits()) continue;
-      keys.insert(keys.end(), slice.keys.begin(), slice.keys.end());
-      slice.keys = std::span(keys).last(slice.keys.size());
+      RowKey* const keys = key_buffer_->take_keys(slice.keys.size());
+      std::ranges::copy(slice.keys, keys);
+      slice.keys = {keys, slice.keys.size()};
     }
   }
-  std::vector<RowKey>& keys = key_buffer_->keys;
-  keys.resize(keys.size() + key_count);
-  return std::span(keys).last(key_count).data();
+  return key_buffer_->take_keys(key_count);
 }
 
 bool SliceList::read_bodies(RowKey* new_keys) {

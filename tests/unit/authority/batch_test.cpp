@@ -15,9 +15,11 @@ TEST_F(AuthorityTest, MovementAddsVelocityAndReportsOnlyChangesThatTheFeedNeeds)
   EXPECT_EQ(get_object(1).pose.position, (Vector3{-99, 2, 3}));
   EXPECT_EQ(get_object(2).tick, Tick{tick});
   EXPECT_EQ(result.state_change_count, 3U);
-  ASSERT_EQ(result.changes.size(), 2U);  // 1 is in the coarse layer; 4 changed cell.
-  EXPECT_EQ(result.changes[0].id, ObjectId{1});
-  EXPECT_EQ(result.changes[1].id, ObjectId{4});
+  ASSERT_EQ(result.steps.size(), 1U);  // 1 is in the coarse layer.
+  EXPECT_EQ(result.steps[0].row.id, ObjectId{1});
+  EXPECT_EQ(result.steps[0].row.position, (Vector3{-99, 2, 3}));
+  ASSERT_EQ(result.changes.size(), 1U);  // 4 changed cell.
+  EXPECT_EQ(result.changes[0].id, ObjectId{4});
 }
 
 TEST_F(AuthorityTest, StaleEpochInOneRowRejectsTheWholeBatch) {

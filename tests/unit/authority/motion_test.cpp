@@ -220,6 +220,7 @@ TEST_P(RandomMotionTest, MatchesRowByRowApplication) {
     ASSERT_EQ(result.state_change_count, expected_change_count_);
     std::multiset<ObjectId> changed_ids;
     for (const ApplyResult::Change& change : result.changes) changed_ids.insert(change.id);
+    for (const ApplyResult::Step& moved : result.steps) changed_ids.insert(moved.row.id);
     ASSERT_EQ(changed_ids, expected_changed_ids_);
     for (const auto& [id, expected] : objects_) {
       if (!draw_chance(4)) continue;  // So that most objects stay unread for several steps.

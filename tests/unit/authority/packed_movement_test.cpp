@@ -129,12 +129,21 @@ class PackedMovementTest : public AuthorityTest,
       ASSERT_EQ(result.rejection_detail, "");
       std::multiset<ObjectId> changed_ids;
       for (const ApplyResult::Change& change : result.changes) changed_ids.insert(change.id);
+      for (const ApplyResult::Step& moved : result.steps) {
+        changed_ids.insert(moved.row.id);
+        const Object& expected = *std::ranges::find(objects_, moved.row.id, &Object::id);
+        const Pose& pose = expected.pose;
+        ASSERT_EQ(moved.row, (PoseRow{expected.id, pose.position, pose.velocity, pose.heading,
+                                      expected.last_move_sequence, expected.posture}));
+        ASSERT_EQ(std::tie(moved.epoch, moved.layers), std::tie(expected.epoch, expected.layers));
+        ASSERT_EQ(moved.fine_cell, get_cell(pose, fine_cell_shift));
+      }
       ASSERT_EQ(changed_ids, expected_changed_ids_);
       if (result.slices) update_mirror(*result.slices);
       for (const Object& expected : objects_) {
         ASSERT_EQ(get_moved_fields(mirror_.get_store().get(expected.id)),
                   get_moved_fields(expected));
-        if (!draw_chance(20)) continue;  // So that most row hints stay outdated for many steps.
+        if (!draw_chance(20)) continue;  // So that most objects stay unread for many steps.
         ASSERT_EQ(get_moved_fields(get_object(to_number(expected.id))), get_moved_fields(expected));
       }
     }
