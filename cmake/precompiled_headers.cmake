@@ -2,6 +2,7 @@
 # project's headers only the generated ones are precompiled, so an edit of another rebuilds only the
 # files that include it.
 file(GLOB generated_headers CONFIGURE_DEPENDS RELATIVE ${CMAKE_SOURCE_DIR}/src src/protocol/*.proto)
+list(FILTER generated_headers EXCLUDE REGEX "^protocol/voice")  # Few files include them.
 list(TRANSFORM generated_headers REPLACE "(.*)\\.proto$" "<\\1.pb.h>")
 set(library_headers <algorithm> <chrono> <deque> <filesystem> <fstream> <functional> <future> <map>
     <random> <ranges> <set> <span> <variant> <boost/container/small_vector.hpp>

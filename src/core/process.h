@@ -14,7 +14,7 @@ namespace nimbara {
 enum class ConnectionId : std::uint64_t {};  // Never zero and never reused.
 
 // Role::player is either end of a WebSocket; the others come from the peer's TLS certificate.
-enum class Role : std::uint8_t { replica, simulation, gateway, administrator, player };
+enum class Role : std::uint8_t { replica, simulation, gateway, administrator, player, voice };
 
 struct PeerIdentity {
   Role role = Role::player;

@@ -125,7 +125,8 @@ std::string read_token_secret(const fs::path& role_directory) {
 }  // namespace
 
 std::string get_role_name(Role role) {
-  constexpr std::array names{"replica", "simulation", "gateway", "administrator", "player"};
+  constexpr std::array names{"replica",       "simulation", "gateway",
+                             "administrator", "player",     "voice"};
   return names.at(static_cast<std::size_t>(role));
 }
 
@@ -193,6 +194,22 @@ Credentials issue_credentials(const fs::path& directory, Role role, const std::s
     credentials.token_secret = read_token_secret(get_role_directory(directory, role));
   write_new_file(get_issued_file(directory, name), credentials.certificate, public_mode);
   return credentials;
+}
+
+void add_role_credentials(const fs::path& directory, Role role) {
+  const fs::path role_directory = get_role_directory(directory, role);
+  if (fs::exists(role_directory / private_key_file_name)) return;
+  const Credentials credentials =
+      issue_credentials(directory, role, get_role_name(role) + "-" + draw_random_hex(4));
+  // An interrupted call may have left the certificates.
+  for (const auto& [name, text] :
+       {std::pair(authority_file_name, credentials.authority_certificate),
+        std::pair(certificate_file_name, credentials.certificate)}) {
+    fs::remove(role_directory / name);
+    write_new_file(role_directory / name, text, public_mode);
+  }
+  fs::permissions(role_directory, fs::perms::owner_all);
+  write_new_file(role_directory / private_key_file_name, credentials.private_key, private_mode);
 }
 
 bool is_credential_issued(const fs::path& directory, const std::string& name) {

@@ -13,7 +13,7 @@
 namespace nimbara::net {
 
 inline constexpr std::array certified_roles{Role::replica, Role::simulation, Role::gateway,
-                                            Role::administrator};
+                                            Role::administrator, Role::voice};
 
 // The contents of one role's credentials directory. Certificates and the key are in PEM format.
 struct Credentials {
@@ -39,12 +39,15 @@ struct ServerCertificate {
 void write_self_signed_certificate(const ServerCertificate& files,
                                    const std::set<std::string>& hosts);
 
-// Returns "replica", "simulation", "gateway", "administrator" or "player".
+// Returns "replica", "simulation", "gateway", "administrator", "player" or "voice".
 [[nodiscard]] std::string get_role_name(Role role);
 
 // Creates a new authority in `directory`/authority, and a credentials directory for each role but
 // player at get_role_directory. Throws std::runtime_error if `directory` has an authority already.
 void generate_credentials(const std::filesystem::path& directory);
+
+// Creates the credentials directory of `role`, which has no token secret, unless it exists.
+void add_role_credentials(const std::filesystem::path& directory, Role role);
 
 [[nodiscard]] std::filesystem::path get_role_directory(const std::filesystem::path& directory,
                                                        Role role);
