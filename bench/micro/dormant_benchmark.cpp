@@ -48,7 +48,7 @@ std::string make_checkpoint(const char* scenario_file) {
 void run_benchmark(const char* scenario_file) {
   const std::string checkpoint = make_checkpoint(scenario_file);
   const auto load_checkpoint = [&] {
-    return Authority(parse_shard_state(checkpoint, LogIndex{2}));
+    return Authority(parse_shard_state(checkpoint, LogIndex{2}), GroupCheck::summary);
   };
   const double heap_before_mb = get_heap_size_mb();
   const Authority authority = load_checkpoint();
@@ -67,6 +67,8 @@ void run_benchmark(const char* scenario_file) {
   });
   print_duration("checkpoint encoding", [&] { return serialize_state(authority.take_snapshot()); });
   print_duration("checkpoint load", load_checkpoint);
+  print_duration("validating load",
+                 [&] { return Authority(parse_shard_state(checkpoint, LogIndex{2})); });
   print_duration("new leader's feed index",
                  [&] { return shard::TopicIndex(authority.get_store()); });
   for (const bool is_exact : {true, false}) {

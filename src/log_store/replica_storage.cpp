@@ -92,7 +92,7 @@ RecoveredReplica recover_replica(const storage::DataDirectory& directory) {
   if (state.base.index != LogIndex{}) {
     const proto::ShardState shard_state = parse_shard_state(checkpoint.state, state.base.index);
     std::string().swap(log.checkpoint_bytes);  // Otherwise the load would hold three copies.
-    replica.authority = Authority(shard_state);
+    replica.authority = Authority(shard_state, GroupCheck::summary);
   }
   if (std::string_view hard_state = log.contents.hard_state; !hard_state.empty()) {
     state.term = storage::take_integer<Term>(hard_state);

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "objects/dormant_group.h"
-
 namespace nimbara {
 namespace {
 
@@ -15,9 +13,10 @@ static_assert((absent_object_index & held_object_flag) != 0);
 void PackedGroupList::set_group(ObjectIndex index, std::shared_ptr<const std::string> group) {
   const std::size_t page_index = index / page_group_count;
   while (pages_.size() <= page_index) pages_.push_back(std::make_shared<const Page>());
-  auto page = std::make_shared<Page>(*pages_[page_index]);
-  (*page)[index % page_group_count] = std::move(group);
-  pages_[page_index] = std::move(page);
+  if (private_page_ != pages_[page_index]) {
+    pages_[page_index] = private_page_ = std::make_shared<Page>(*pages_[page_index]);
+  }
+  (*private_page_)[index % page_group_count] = std::move(group);
 }
 
 std::vector<std::string_view> PackedGroupList::collect_groups() const {
@@ -57,16 +56,17 @@ std::span<const ObjectId> DormantTable::get_held_ids(ObjectId holder) const {
   return entry == held_ids.end() ? std::span<const ObjectId>{} : entry->second;
 }
 
-void DormantTable::insert_group(std::string packed_group, std::span<const Object> objects) {
+void DormantTable::insert_group(std::shared_ptr<const std::string> packed_group,
+                                std::span<const SummaryEntry> summary) {
   if (unused_indexes_.empty()) unused_indexes_.push_back(next_index_++);
   const ObjectIndex index = unused_indexes_.back();
   unused_indexes_.pop_back();
-  for (const Object& object : objects) {
-    group_indexes_.insert(object.id, object.is_root() ? index : index | held_object_flag);
+  for (const SummaryEntry& entry : summary) {
+    group_indexes_.insert(entry.id, entry.is_root ? index : index | held_object_flag);
   }
-  object_count_ += objects.size();
-  byte_count_ += packed_group.size();
-  groups_.set_group(index, std::make_shared<const std::string>(std::move(packed_group)));
+  object_count_ += summary.size();
+  byte_count_ += packed_group->size();
+  groups_.set_group(index, std::move(packed_group));
 }
 
 std::vector<Object> DormantTable::extract_group(ObjectId id) {

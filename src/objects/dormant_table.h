@@ -6,15 +6,28 @@
 #include <map>
 #include <span>
 
+#include "objects/dormant_group.h"
 #include "objects/id_index.h"
 #include "objects/object.h"
 #include "objects/record_table.h"
 
 namespace nimbara {
 
-// A list of packed groups. A copy shares its immutable pages, so another thread may read it.
+// A list of packed groups. Copies share the pages, and each clones a page before its first change
+// of it, so another thread may read a copy.
 class PackedGroupList {
  public:
+  PackedGroupList() = default;
+  PackedGroupList(const PackedGroupList& other) : pages_(other.pages_) {
+    other.private_page_ = nullptr;
+  }
+  PackedGroupList(PackedGroupList&&) noexcept = default;
+  PackedGroupList& operator=(const PackedGroupList& other) {
+    return *this = PackedGroupList(other);
+  }
+  PackedGroupList& operator=(PackedGroupList&&) noexcept = default;
+  ~PackedGroupList() = default;
+
   [[nodiscard]] const std::string& get_group(ObjectIndex index) const {
     return *(*pages_[index / page_group_count])[index % page_group_count];
   }
@@ -27,6 +40,7 @@ class PackedGroupList {
   using Page = std::array<std::shared_ptr<const std::string>, page_group_count>;
 
   std::vector<std::shared_ptr<const Page>> pages_;
+  mutable std::shared_ptr<Page> private_page_;  // The last changed one, unless a copy has seen it.
 };
 
 // A lookup unpacks the whole group into a cache, so concurrent calls are safe only while the table
@@ -52,8 +66,9 @@ class DormantTable {
   [[nodiscard]] RecordTable& get_records() { return records_; }
   [[nodiscard]] const PackedGroupList& get_packed_groups() const { return groups_; }
 
-  // `packed_group` is `objects`, none of which is in the table.
-  void insert_group(std::string packed_group, std::span<const Object> objects);
+  // `summary` is that of `packed_group`, none of whose objects is in the table.
+  void insert_group(std::shared_ptr<const std::string> packed_group,
+                    std::span<const SummaryEntry> summary);
   // Removes the group that contains `id`, and returns its objects with any changes.
   [[nodiscard]] std::vector<Object> extract_group(ObjectId id);
   // Returns one object of each group that may have changed. Extract those before clear_cache.

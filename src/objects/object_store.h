@@ -126,8 +126,9 @@ class ObjectStore {
   void pack_dormant_groups(std::span<const ObjectId> candidate_ids);
   // For a store that was just loaded; it also shrinks the dense array.
   void pack_all_dormant_groups();
-  void insert_packed_group(std::string packed_group, std::span<const Object> objects) {
-    dormant_.insert_group(std::move(packed_group), objects);
+  void insert_packed_group(std::shared_ptr<const std::string> packed_group,
+                           std::span<const SummaryEntry> summary) {
+    dormant_.insert_group(std::move(packed_group), summary);
   }
   // For a store that is being loaded, before anything is packed. Throws Rejection.
   void append_record_page(std::string_view page) {

@@ -53,7 +53,8 @@ void ObjectStore::pack_group_if_dormant(ObjectId root_id) {
   std::optional<std::string> packed_group = pack_group(objects);
   if (!packed_group) return;
   for (auto object = objects.rbegin(); object != objects.rend(); ++object) erase(object->id);
-  dormant_.insert_group(std::move(*packed_group), objects);
+  const auto group = std::make_shared<const std::string>(std::move(*packed_group));
+  dormant_.insert_group(group, read_summary(*group));
 }
 
 }  // namespace nimbara

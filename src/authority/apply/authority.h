@@ -12,8 +12,8 @@ class Authority {
  public:
   Authority() = default;
   // Throws std::runtime_error if `state` is inconsistent or needs newer rules.
-  explicit Authority(const proto::ShardState& state)
-      : state_(load_authority_state(state)), live_objects_(state_.store) {}
+  explicit Authority(const proto::ShardState& state, GroupCheck check = GroupCheck::contents)
+      : state_(load_authority_state(state, check)), live_objects_(state_.store) {}
 
   // Deterministic. A rejected record changes only the index and the world time, and closes the
   // session of a SessionRecord. Throws std::runtime_error if the record activates newer rules.

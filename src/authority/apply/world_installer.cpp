@@ -82,7 +82,8 @@ void WorldInstaller::create_world(const proto::CreateWorld& world) {
     loaded.keys.put_key(object.data().unique_key(), ObjectId{object.id()});
     highest_id = std::max(highest_id, ObjectId{object.id()});
   }
-  highest_id = std::max(highest_id, loaded.load_packed_groups(world.dormant_groups()));
+  highest_id =
+      std::max(highest_id, loaded.load_packed_groups(world.dormant_groups(), GroupCheck::contents));
   if (highest_id > make_object_id(ShardId{world.definition().shard()}, {}, max_object_counter)) {
     throw_rejection(proto::VERDICT_INVALID_OPERATION, "object {} has an id outside session 0",
                     to_number(highest_id));

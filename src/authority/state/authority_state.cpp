@@ -7,6 +7,14 @@
 
 namespace nimbara {
 
+std::string validate_group(const std::string& packed_group) {
+  const std::vector<Object> objects = unpack_group(packed_group);
+  ObjectStore group;
+  for (const Object& object : objects) group.put(object);
+  check_references(group);
+  return add_summary(packed_group, objects);
+}
+
 const proto::Session* AuthorityState::find_open_session(SessionId id) const {
   const auto entry = metadata.sessions.find(id);
   return entry == metadata.sessions.end() || entry->second.is_closed() ? nullptr : &entry->second;
@@ -50,26 +58,26 @@ void AuthorityState::insert_message(const proto::Message& message) {
 }
 
 ObjectId AuthorityState::load_packed_groups(
-    const google::protobuf::RepeatedPtrField<std::string>& packed_groups) {
+    const google::protobuf::RepeatedPtrField<std::string>& packed_groups, GroupCheck check) {
   // Only an initial world, which is loaded before its definition, must have unique keys. In a
   // checkpoint, a forced recovery of the directory shard may have granted a key twice.
   const bool is_initial_world = metadata.definition == nullptr;
   ObjectId highest_id{};
   for (const std::string& packed_group : packed_groups) {
-    const std::vector<Object> objects = unpack_group(packed_group);
-    ObjectStore group;
-    for (const Object& object : objects) {
-      const std::string& key = object.data->unique_key();
-      if (store.contains(object.id) || (is_initial_world && keys.is_taken(key))) {
+    const auto group = std::make_shared<const std::string>(
+        check == GroupCheck::summary && has_summary(packed_group) ? packed_group
+                                                                  : validate_group(packed_group));
+    const std::vector<SummaryEntry> summary = read_summary(*group);
+    for (const SummaryEntry& entry : summary) {
+      const std::string key(entry.unique_key);
+      if (store.contains(entry.id) || (is_initial_world && keys.is_taken(key))) {
         throw_rejection(proto::VERDICT_INVALID_OPERATION,
-                        "dormant object {} repeats an id or a key", to_number(object.id));
+                        "dormant object {} repeats an id or a key", to_number(entry.id));
       }
-      keys.put_key(key, object.id);
-      group.put(object);
+      keys.put_key(key, entry.id);
     }
-    check_references(group);
-    store.insert_packed_group(packed_group, objects);
-    highest_id = std::max(highest_id, objects.back().id);
+    store.insert_packed_group(group, summary);
+    highest_id = std::max(highest_id, summary.back().id);
   }
   return highest_id;
 }

@@ -87,6 +87,13 @@ struct ObjectLocation {
   Epoch epoch{};
 };
 
+// What a load checks of each dormant group. `summary` is for a state that a replica has encoded,
+// and whose checksum holds; it unpacks only the groups that lack a summary.
+enum class GroupCheck : std::uint8_t { contents, summary };
+
+// Checks the contents of a dormant group, and returns it with a summary. Throws Rejection.
+[[nodiscard]] std::string validate_group(const std::string& packed_group);
+
 struct AuthorityState {
   ShardMetadata metadata;
   ObjectStore store;
@@ -104,11 +111,12 @@ struct AuthorityState {
   void insert_object(Object object);
   void insert_message(const proto::Message& message);
   // Returns the highest id. After a Rejection, some of the groups are in the store.
-  ObjectId load_packed_groups(const google::protobuf::RepeatedPtrField<std::string>& packed_groups);
+  ObjectId load_packed_groups(const google::protobuf::RepeatedPtrField<std::string>& packed_groups,
+                              GroupCheck check);
 };
 
 // Both throw std::runtime_error.
 void check_rules_version(std::uint32_t version);
-[[nodiscard]] AuthorityState load_authority_state(const proto::ShardState& state);
+[[nodiscard]] AuthorityState load_authority_state(const proto::ShardState& state, GroupCheck check);
 
 }  // namespace nimbara

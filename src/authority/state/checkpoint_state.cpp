@@ -138,7 +138,7 @@ proto::ShardState AuthoritySnapshot::to_packed_proto() const {
   return state;
 }
 
-AuthorityState load_authority_state(const proto::ShardState& state) {
+AuthorityState load_authority_state(const proto::ShardState& state, GroupCheck check) {
   AuthorityState loaded{{.index = LogIndex{state.index()},
                          .rules_version = state.rules_version(),
                          .world_time_us = state.world_time_us(),
@@ -200,7 +200,7 @@ AuthorityState load_authority_state(const proto::ShardState& state) {
     check_references(loaded.store);
     load_record_pages(state, loaded.store);
     loaded.store.pack_all_dormant_groups();
-    loaded.load_packed_groups(state.dormant_groups());
+    loaded.load_packed_groups(state.dormant_groups(), check);
     metadata.has_packed_origin = !state.dormant_groups().empty();
     loaded.indexes.install_definition(state.definition());
     loaded.indexes.load_parts(state.index_parts());

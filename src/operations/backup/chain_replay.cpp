@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "log_store/replica_storage.h"
+#include "operations/backup/group_validation.h"
 
 namespace nimbara::backup {
 namespace {
@@ -55,6 +56,7 @@ void ChainReplay::add_state_part(const proto::BackupManifest& manifest,
   state_.get_shard(shard).log_id = position.log_id();
   const history::StreamElement element{LogIndex{position.start_index()},
                                        std::exchange(state_bytes_, {}), true};
+  validate_dormant_groups(parse_shard_state(element.bytes, element.index));
   shards_[part.shard()].read_index = element.index;
   databases_ != nullptr ? databases_->indexer.consume_state(shard, element)
                         : state_.get_shard(shard).install_state(element.index, element.bytes);

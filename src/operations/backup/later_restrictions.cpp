@@ -27,16 +27,14 @@ bool edit_character(proto::Object& object, const AccessEditor& edit) {
 }
 
 void edit_dormant_group(std::string& group, const AccessEditor& edit) {
-  std::vector<Object> objects = unpack_group(group);
-  bool has_changed = false;
-  for (Object& object : objects) {
-    if (!object.is_root()) continue;
-    proto::Object copy = to_proto(object);
+  std::vector<Object> objects;  // Empty until a root changes.
+  for (const Object& root : unpack_roots(group)) {
+    proto::Object copy = to_proto(root);
     if (!edit_character(copy, edit)) continue;
-    object = from_proto(copy);
-    has_changed = true;
+    if (objects.empty()) objects = unpack_group(group);
+    *std::ranges::find(objects, root.id, &Object::id) = from_proto(copy);
   }
-  if (has_changed) group = pack_group(std::move(objects)).value();
+  if (!objects.empty()) group = pack_group(std::move(objects)).value();
 }
 
 void edit_stored_characters(proto::ShardState& state, const AccessEditor& edit) {

@@ -73,7 +73,7 @@ void skip_original_ids(ShardMetadata& metadata) {
 void skip_original_ids(history::CityState::Shard& shard) {
   AuthoritySnapshot snapshot = shard.authority.take_snapshot();
   skip_original_ids(snapshot.metadata);
-  shard.authority = Authority(snapshot.to_packed_proto());
+  shard.authority = Authority(snapshot.to_packed_proto(), GroupCheck::summary);
 }
 
 // Another restore of the same city may add shards with the same numbers, so they skip ids too.

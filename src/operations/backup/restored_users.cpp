@@ -14,7 +14,7 @@ void edit_shard(history::CityState::Shard& shard,
                 const std::function<void(proto::ShardState&)>& edit) {
   proto::ShardState state = shard.authority.take_snapshot().to_packed_proto();
   edit(state);
-  shard.authority = Authority(state);
+  shard.authority = Authority(state, GroupCheck::summary);
 }
 
 void edit_shards(history::CityState& city, const std::function<void(proto::ShardState&)>& edit) {

@@ -1,5 +1,6 @@
 #include "authority_fixture.h"
 #include "objects/dormant_group.h"
+#include "objects/zstd_frame.h"
 
 namespace nimbara {
 namespace {
@@ -85,6 +86,44 @@ TEST_F(DormantTest, InconsistentPackedGroupIsRefused) {
     state.add_dormant_groups(group);
     EXPECT_THROW(Authority{state}, std::runtime_error);
   }
+}
+
+TEST_F(DormantTest, LoadBySummariesUnpacksNoGroup) {
+  proto::ShardState state = authority.take_snapshot().to_proto();
+  std::string group =
+      pack_text("objects { id: 90 } objects { id: 91 holder: 90 data { unique_key: 'plate:9' } }");
+  group.pop_back();
+  state.add_dormant_groups(group);
+
+  const Authority loaded(state, GroupCheck::summary);
+
+  EXPECT_EQ(loaded.find_key_owner("plate:9"), ObjectId{91});
+  EXPECT_TRUE(loaded.get_store().has_root(ObjectId{90}));
+  EXPECT_FALSE(loaded.get_store().has_root(ObjectId{91}));
+  EXPECT_THROW(Authority{state}, std::runtime_error);
+}
+
+TEST_F(DormantTest, GroupThatContradictsItsSummaryIsRefused) {
+  proto::ShardState state = authority.take_snapshot().to_proto();
+  state.add_dormant_groups(
+      add_summary(pack_text("objects { id: 90 }"), unpack_group(pack_text("objects { id: 91 }"))));
+
+  EXPECT_THROW(Authority{state}, std::runtime_error);
+}
+
+TEST_F(DormantTest, GroupWithoutASummaryGetsOne) {
+  const char* text =
+      "objects { id: 90 holder: 91 data {} } objects { id: 91 data { unique_key: 'plate:9' } }";
+  proto::ShardState state = authority.take_snapshot().to_proto();
+  state.add_dormant_groups(compress_frame(parse_text<proto::ShardState>(text).SerializeAsString()));
+
+  const Authority loaded(state, GroupCheck::summary);
+
+  EXPECT_EQ(loaded.find_key_owner("plate:9"), ObjectId{91});
+  EXPECT_THAT(loaded.take_snapshot().to_packed_proto().dormant_groups(),
+              testing::Contains(pack_text(text)));
+  EXPECT_THAT(unpack_roots(pack_text(text)),
+              testing::ElementsAre(testing::Field(&Object::id, ObjectId{91})));
 }
 
 // A forced recovery of the directory shard can grant a key twice.

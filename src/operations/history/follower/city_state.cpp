@@ -45,7 +45,7 @@ bool may_depend_on(const proto::Record& record, ShardId source) {
 }  // namespace
 
 void CityState::Shard::install_state(LogIndex index, std::string_view bytes) {
-  authority = Authority(parse_shard_state(bytes, index));
+  authority = Authority(parse_shard_state(bytes, index), GroupCheck::summary);
 }
 
 std::string CityState::Shard::serialize() const {

@@ -34,7 +34,18 @@ void add_world_keys(const World& world, std::int64_t time_us, HistoryWriter& wri
   };
   for (const proto::Object& object : world.objects()) add_key(ObjectId{object.id()}, object.data());
   for (const std::string& group : world.dormant_groups()) {
-    for (const Object& object : unpack_group(group)) add_key(object.id, *object.data);
+    // Only the contents tell whether a root without a key is a character.
+    const auto summary = has_summary(group) ? read_summary(group) : std::vector<SummaryEntry>();
+    if (summary.empty() || std::ranges::any_of(summary, [](const SummaryEntry& entry) {
+          return entry.is_root && entry.unique_key.empty();
+        })) {
+      for (const Object& object : unpack_group(group)) add_key(object.id, *object.data);
+      continue;
+    }
+    for (const SummaryEntry& entry : summary) {
+      if (!entry.unique_key.empty())
+        writer.add_key(entry.id, std::string(entry.unique_key), time_us);
+    }
   }
   if constexpr (std::is_same_v<World, proto::ShardState>) {
     for (const proto::ClaimKey& claim : world.remote_keys())
