@@ -37,45 +37,56 @@ struct ObjectUpdater {
 
 }  // namespace
 
-void MirrorStore::apply_steps(const proto::FeedUpdate& update, std::span<const FeedSlice> slices,
-                              std::span<const PoseRow> poses, const IndexFilter& can_move) {
-  apply_slices(slices, Tick{update.batch().tick()}, can_move);
+void MirrorStore::apply_steps(ShardId source, const proto::FeedUpdate& update,
+                              std::span<const FeedSlice> slices, std::span<const PoseRow> poses,
+                              const IndexFilter& can_move) {
+  const Tick tick{update.batch().tick()};
+  select_rows(source, slices, tick);
+  step_rows(tick, can_move);
   for (const PoseRow& row : poses) {
     const Object* object = store_.find(row.id);
     if (object != nullptr && (!can_move || can_move(store_.get_index(*object))))
-      apply_pose(row, *object, Tick{update.batch().tick()});
+      apply_pose(row, *object, tick);
   }
 }
 
-void MirrorStore::apply_slices(std::span<const FeedSlice> slices, Tick tick,
-                               const IndexFilter& can_move) {
+void MirrorStore::select_rows(ShardId source, std::span<const FeedSlice> slices, Tick tick) {
+  visited_slices_.clear();
+  row_indexes_.clear();
+  for (const FeedSlice& slice : slices) {
+    if (!uniform_rows_) {
+      visited_slices_.push_back({&slice});
+      for (const FeedSlice::Row& row : slice.rows) row_indexes_.push_back(row.index_hint);
+    } else if (const auto clock = uniform_rows_->advance_slice(source, slice, tick, row_indexes_);
+               clock != UniformRows::no_clock) {
+      visited_slices_.push_back({&slice, clock});
+    }
+  }
+}
+
+void MirrorStore::step_rows(Tick tick, const IndexFilter& can_move) {
   const std::span<Object> objects = store_.get_elements();
-  std::size_t row_count = 0;
-  for (const FeedSlice& slice : slices) row_count += slice.rows.size();
-  row_indexes_.resize(row_count);
-  auto output = row_indexes_.begin();
-  for (const FeedSlice& slice : slices)
-    output = std::ranges::transform(slice.rows, output, &FeedSlice::Row::index_hint).out;
-  for (std::size_t row = 0; row < std::min(row_count, initial_prefetch_count); ++row)
+  for (std::size_t row = 0; row < std::min(row_indexes_.size(), initial_prefetch_count); ++row)
     store_.prefetch_object(row_indexes_[row]);
   std::size_t offset = 0;
-  for (const FeedSlice& slice : slices) {
-    locate_rows(slice, offset, can_move);
-    const std::span indexes = std::span(row_indexes_).subspan(offset, slice.rows.size());
+  for (const auto [slice, clock] : visited_slices_) {
+    locate_rows(*slice, offset, can_move);
+    const std::span indexes = std::span(row_indexes_).subspan(offset, slice->rows.size());
     offset += indexes.size();
     move_indexes_.clear();
-    visit_columns(slice.columns, indexes.size(),
+    visit_columns(slice->columns, indexes.size(),
                   ObjectUpdater{objects.data(), indexes.data(), move_indexes_});
-    std::size_t moved_count = 0;
     for (const ObjectIndex index : indexes) {
       if (index == absent_object_index) continue;
       Object& object = objects[index];
       object.pose.position = object.pose.position + object.pose.velocity;
       object.tick = tick;
-      indexes[moved_count++] = index;
     }
+    if (uniform_rows_) uniform_rows_->admit_rows(clock, *slice, indexes);
     // The observer reads each slice's objects while they are still in the cache.
-    if (moved_count > 0) observer_.handle_movement(indexes.first(moved_count));
+    const auto unmoved = std::ranges::remove(indexes, absent_object_index);
+    if (unmoved.size() < indexes.size())
+      observer_.handle_movement(indexes.first(indexes.size() - unmoved.size()));
     if (!move_indexes_.empty()) observer_.handle_moves(move_indexes_);
   }
 }
@@ -85,15 +96,20 @@ void MirrorStore::locate_rows(const FeedSlice& slice, std::size_t offset,
   const std::span<Object> objects = store_.get_elements();
   for (auto& [id, index] : slice.rows) {
     store_.prefetch_ahead(row_indexes_, offset);
+    ObjectIndex& located_index = row_indexes_[offset++];
+    // A member of UniformRows has a hint.
+    if (located_index == absent_object_index && index != absent_object_index) continue;
     if (index >= objects.size() || objects[index].id != id) [[unlikely]]
       index = store_.find_index(id);
-    const bool is_refused = index != absent_object_index && can_move && !can_move(index);
-    row_indexes_[offset++] = is_refused ? absent_object_index : index;
+    const bool is_refused = index == absent_object_index || (can_move && !can_move(index));
+    located_index = is_refused ? absent_object_index : index;
+    if (!is_refused) release_member(index);  // From another slice.
   }
 }
 
 void MirrorStore::apply_pose(const PoseRow& row, const Object& object, Tick tick) {
   const ObjectIndex index = store_.get_index(object);
+  release_member(index);
   Object& stored = store_.get_elements()[index];
   stored.pose = {stored.pose.instance, row.position, row.velocity, row.heading};
   stored.last_move_sequence = row.last_move_sequence;
@@ -106,7 +122,10 @@ void MirrorStore::apply_pose(const PoseRow& row, const Object& object, Tick tick
 
 ObjectIndex MirrorStore::put_object(const proto::Object& message) {
   std::optional<Object> before;
-  if (const Object* object = store_.find(ObjectId{message.id()})) before = *object;
+  if (const Object* object = store_.find(ObjectId{message.id()})) {
+    release_member(store_.get_index(*object));
+    before = *object;
+  }
   const ObjectIndex index =
       store_.get_index(store_.put(from_proto(message, data_cache_.share_data(message.data()))));
   observer_.handle_upsert(index, before ? &*before : nullptr);
@@ -116,6 +135,7 @@ ObjectIndex MirrorStore::put_object(const proto::Object& message) {
 void MirrorStore::remove_object(ObjectId id) {
   const Object* object = store_.find(id);
   if (object == nullptr) return;
+  release_member(store_.get_index(*object));
   observer_.handle_removal(store_.get_index(*object));
   store_.erase(id);
 }
@@ -135,7 +155,7 @@ std::vector<ObjectId> MirrorStore::collect_absent_ids(const proto::FeedUpdate& u
 
 void MirrorStore::apply_update(const proto::FeedUpdate& update, std::span<const FeedSlice> slices,
                                std::span<const PoseRow> poses, const IndexFilter& can_change) {
-  apply_steps(update, slices, poses, can_change);
+  apply_steps(ShardId{}, update, slices, poses, can_change);
   for (const proto::Object& message : update.upserts()) put_object(message);
   for (const ObjectId id : collect_absent_ids(update)) {
     const Object* object = store_.find(id);

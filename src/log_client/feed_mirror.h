@@ -2,9 +2,11 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "log_client/feed_subscription.h"
+#include "log_client/uniform_rows.h"
 #include "objects/object_data_cache.h"
 #include "objects/object_store.h"
 
@@ -15,7 +17,8 @@ class MirrorObserver {
  public:
   virtual ~MirrorObserver() = default;
   // Steps were applied to these objects; a large update makes several calls. An upsert or
-  // removal in the same update overrides that state, which may be meaningless.
+  // removal in the same update overrides that state, which may be meaningless. It omits the
+  // objects that were already members of UniformRows.
   virtual void handle_movement(std::span<const ObjectIndex> indexes) = 0;
   // Follows handle_movement, for those of its objects that may have a new move sequence or posture.
   // Both are in another cache line than the pose.
@@ -33,10 +36,24 @@ class MirrorStore {
 
   explicit MirrorStore(MirrorObserver& observer) : observer_(observer) {}
 
-  // `slices` and `poses` are decoded from `update`. It skips absent objects, and those that
-  // `can_move` refuses.
-  void apply_steps(const proto::FeedUpdate& update, std::span<const FeedSlice> slices,
-                   std::span<const PoseRow> poses, const IndexFilter& can_move);
+  // From then on the store shows old positions and ticks for the result's members. Before an
+  // IndexFilter starts to refuse a member, call release_member.
+  UniformRows& enable_uniform_rows(UniformRows::Policy& policy) {
+    return uniform_rows_.emplace(store_, policy);
+  }
+  // As in UniformRows.
+  void release_member(ObjectIndex index) {
+    if (uniform_rows_) uniform_rows_->release_member(index);
+  }
+  void release_source(ShardId source) {
+    if (uniform_rows_) uniform_rows_->release_source(source);
+  }
+
+  // `slices` and `poses` are decoded from `update`, which `source` has sent. It skips absent
+  // objects, and those that `can_move` refuses.
+  void apply_steps(ShardId source, const proto::FeedUpdate& update,
+                   std::span<const FeedSlice> slices, std::span<const PoseRow> poses,
+                   const IndexFilter& can_move);
   ObjectIndex put_object(const proto::Object& message);
   // Does nothing if the object is absent.
   void remove_object(ObjectId id);
@@ -50,7 +67,15 @@ class MirrorStore {
   [[nodiscard]] const ObjectStore& get_store() const { return store_; }
 
  private:
-  void apply_slices(std::span<const FeedSlice> slices, Tick tick, const IndexFilter& can_move);
+  // A slice with rows to step one by one.
+  struct VisitedSlice {
+    const FeedSlice* slice = nullptr;
+    UniformRows::ClockIndex clock = UniformRows::no_clock;
+  };
+
+  // Sets visited_slices_, and row_indexes_ to the hints of their rows.
+  void select_rows(ShardId source, std::span<const FeedSlice> slices, Tick tick);
+  void step_rows(Tick tick, const IndexFilter& can_move);
   // Corrects the hints of `slice` and their copies, which start at row_indexes_[offset]. A row that
   // must not move gets absent_object_index there.
   void locate_rows(const FeedSlice& slice, std::size_t offset, const IndexFilter& can_move);
@@ -59,7 +84,9 @@ class MirrorStore {
   MirrorObserver& observer_;
   ObjectStore store_;
   ObjectDataCache data_cache_;
-  // Buffers of apply_slices.
+  std::optional<UniformRows> uniform_rows_;
+  // Buffers of apply_steps.
+  std::vector<VisitedSlice> visited_slices_;
   std::vector<ObjectIndex> row_indexes_;
   std::vector<ObjectIndex> move_indexes_;
 };

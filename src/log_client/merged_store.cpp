@@ -48,7 +48,8 @@ void MergedStore::copy_update(const FeedSubscription& subscription,
 void MergedStore::merge_update(ShardId shard, const FeedSubscription& subscription,
                                const proto::FeedUpdate& update) {
   const std::set<ObjectId> retained_ids = collect_retained_roots(shard, update);
-  store_.apply_steps(update, subscription.get_slices(), subscription.get_poses(),
+  for (const ObjectId id : retained_ids) store_.release_member(get_store().find_index(id));
+  store_.apply_steps(shard, update, subscription.get_slices(), subscription.get_poses(),
                      [&](ObjectIndex index) {
                        return origins_[index].source == to_number(shard) &&
                               !retained_ids.contains(get_store().get_elements()[index].id);
@@ -68,6 +69,7 @@ void MergedStore::drop_object(ObjectId id) {
 }
 
 void MergedStore::drop_shard(ShardId shard) {
+  store_.release_source(shard);
   for (const Object& object : get_store().get_elements()) {
     if (object.id != ObjectId{} && get_source(get_store().get_index(object)) == shard) {
       remove_object(object);
@@ -219,6 +221,7 @@ void MergedStore::put_object(const proto::Object& message, ShardId shard, bool h
 // The stored epoch need not rise: a feed never sends a state of a stay after that stay's end.
 void MergedStore::retain_root(const Object& root, const Departure& departure) {
   const ObjectIndex index = get_store().get_index(root);
+  store_.release_member(index);
   departures_[index] = {departure, update_count_};
   if (is_merging_) {
     origins_[index].source = no_source;

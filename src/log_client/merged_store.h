@@ -41,6 +41,10 @@ class MergedStore : public OriginTable {
   // Call it before the first update of a city with several shards. Otherwise the store copies the
   // feed of shard 0, and the listener learns only of the roots that it retains.
   void enable_merging() { is_merging_ = true; }
+  // As in MirrorStore.
+  UniformRows& enable_uniform_rows(UniformRows::Policy& policy) {
+    return store_.enable_uniform_rows(policy);
+  }
   // Returns false if `subscription` rejects the update.
   bool apply_update(ShardId shard, FeedSubscription& subscription, const proto::FeedUpdate& update);
   // For a root that has left its source without a departure in that feed.

@@ -93,7 +93,7 @@ bool SessionLogin::check_access(const Object& character) {
 const Object* SessionLogin::find_controlled_character() {
   if (verified_data_ != nullptr &&
       verified_definition_change_count_ == context_.definition.get_change_count()) {
-    const Object& object = context_.feeds.world.get_store().get_elements()[verified_index_];
+    const Object& object = context_.feeds.world.get_store().get_element(verified_index_);
     if (object.id == lookup_.get_id() && object.data == verified_data_) return &object;
   }
   const Object* character = proof_ ? lookup_.find_character() : nullptr;

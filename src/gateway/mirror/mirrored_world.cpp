@@ -1,7 +1,6 @@
 #include "gateway/mirror/mirrored_world.h"
 
-#include "core/prefetch.h"
-#include "protocol/game.pb.h"
+#include "game/transaction/objects.h"
 
 namespace nimbara::gateway {
 
@@ -12,6 +11,7 @@ void MirroredWorld::install_definition(const proto::WorldDefinition& definition)
     mark_holder_changed(object.id);
     mark_holder_changed(object.holder);
     // The tick is unchanged, and only a record may repeat a tick.
+    uniform_rows_.release_member(get_store().get_index(object));
     tiles_.remove_object(get_store().get_index(object));
     tiles_.record_change(get_store().get_index(object));
   }
@@ -41,19 +41,22 @@ bool MirroredWorld::apply_update(ShardFeed& feed, const proto::FeedUpdate& updat
 }
 
 std::shared_ptr<const WorldVersion> MirroredWorld::make_version(bool ends_period) {
-  tiles_.begin_round();
   changes_.has_groups = groups_.rebuild_groups(get_store());
+  for (GroupTable::GroupNumber number = 0; number < groups_.get_number_limit(); ++number) {
+    for (const ObjectIndex index : groups_.get_group(number).indexes) {
+      uniform_rows_.release_member(index);
+      changes_.moved_objects.insert_index(index);
+    }
+  }
+  tiles_.begin_round();
   changes_.has_former_links = former_links_.begin_round(tiles_.get_round_number());
   changes_.has_doors = doors_.refresh_coupled_doors(get_store());
-  for (GroupTable::GroupNumber number = 0; number < groups_.get_number_limit(); ++number) {
-    for (const ObjectIndex index : groups_.get_group(number).indexes)
-      changes_.moved_objects.insert_index(index);
-  }
   std::vector<ObjectIndex> departed_roots = mirror_.get_locator().list_departed_roots();
   std::erase_if(departed_roots, [&](ObjectIndex index) {
     return tiles_.get_placement(index).tile == absent_tile_index;
   });
   for (const ObjectIndex index : departed_roots) changes_.moved_objects.insert_index(index);
+  renew_records();
   std::shared_ptr<const WorldVersion> version = versions_.make_version(
       std::exchange(changes_, {}), [&](const WorldChanges& changes, WorldVersion& buffer) {
         copy_changes(changes, buffer);
@@ -64,23 +67,34 @@ std::shared_ptr<const WorldVersion> MirroredWorld::make_version(bool ends_period
   return version;
 }
 
+void MirroredWorld::renew_records() {
+  records_.resize(histories_.size());
+  changes_.changed_objects.visit_indexes([&](ObjectIndex index) {
+    const Object& object = get_store().get_element(index);
+    const std::span<const ObjectId> held_ids = get_store().get_held_ids(object.id);
+    records_[index] = new ObjectRecord(object, index);
+    ObjectRecord& record = *records_[index];
+    record.last_partition = last_partitions_[index];
+    record.has_steps = objects_with_steps_.contains(index);
+    record.placement = tiles_.get_placement(index);
+    record.history = histories_[index];
+    record.client_data = field_filter_.get_filtered_data(object);
+    record.held_ids.assign(held_ids.begin(), held_ids.end());
+  });
+}
+
 void MirroredWorld::copy_changes(const WorldChanges& changes, WorldVersion& version) const {
   version.round_number = tiles_.get_round_number();
   version.period = tiles_.get_period();
   version.has_postures = tiles_.has_postures();
-  version.store.copy_changes(get_store(), changes);
+  version.store.copy_changes({records_, get_store().get_elements(), last_partitions_}, changes);
   version.origins = mirror_.get_merged_store();
-  version.records.resize(histories_.size());
-  version.last_partitions.resize(histories_.size());
-  changes.changed_objects.visit_indexes([&](ObjectIndex index) {
-    version.records[index] = {histories_[index], tiles_.get_placement(index),
-                              field_filter_.get_filtered_data(get_store().get_element(index)),
-                              objects_with_steps_.contains(index)};
-    version.last_partitions[index] = last_partitions_[index];
-  });
-  changes.moved_objects.visit_indexes(
-      [&](ObjectIndex index) { version.last_partitions[index] = last_partitions_[index]; });
-  copy_tiles(changes.tiles, version.tiles);
+  const std::span tiles = tiles_.get_tiles();
+  version.tiles.resize(tiles.size());
+  changes.tiles.visit_indexes(
+      [&](TileIndex index) { __builtin_prefetch(version.tiles[index].get()); });
+  changes.tiles.visit_indexes([&](TileIndex index) { version.tiles[index] = tiles[index]; });
+  version.clocks.assign(uniform_rows_.get_clocks().begin(), uniform_rows_.get_clocks().end());
   if (changes.has_tile_directory) version.tile_directory = tiles_.get_directory();
   version.new_tiles = tiles_.get_new_tiles();
   if (changes.has_groups) version.groups = groups_;
@@ -90,39 +104,23 @@ void MirroredWorld::copy_changes(const WorldChanges& changes, WorldVersion& vers
   version.nonexistent_ids = mirror_.get_locator().list_nonexistent_holders();
 }
 
-void MirroredWorld::copy_tiles(const IndexSet& indexes, std::vector<TileContent>& tiles) const {
-  constexpr std::size_t prefetch_distance = 4;
-  const std::span<const TileContent> sources = tiles_.get_tiles();
-  tiles.resize(sources.size());
-  std::vector<TileIndex> list;
-  indexes.visit_indexes([&](TileIndex index) { list.push_back(index); });
-  for (std::size_t position = 0; position < list.size(); ++position) {
-    if (position + prefetch_distance < list.size()) {
-      prefetch_range(sources[list[position + prefetch_distance]].states);
-      prefetch_range(tiles[list[position + prefetch_distance]].states);
-    }
-    const TileContent& source = sources[list[position]];
-    TileContent& tile = tiles[list[position]];
-    // Most changes are steps, which spare the atomic counter of the list.
-    if (tile.member_list == source.member_list) {
-      tile.states = source.states;
-      tile.change_round = source.change_round;
-    } else {
-      tile = source;
-    }
-  }
-}
-
-// Most steps are those of pedestrians, whose pose no rule of a worker reads.
+// Most steps are those of NPCs, whose pose no rule of a worker reads.
 void MirroredWorld::choose_step_copying(ObjectIndex index) {
   const Object& object = get_store().get_element(index);
   changes_.changed_objects.insert_index(index);
-  if (object.data->kind() != proto::KIND_NPC_PEDESTRIAN ||
-      holder_topic_counts_.contains(object.id)) {
+  if (!game::is_npc(game::get_kind(object)) || holder_topic_counts_.contains(object.id)) {
+    uniform_rows_.release_member(index);
     objects_with_steps_.insert_index(index);
   } else {
     objects_with_steps_.erase_index(index);
   }
+}
+
+std::uint32_t MirroredWorld::count_uniform_steps(ObjectIndex index) const {
+  return objects_with_steps_.contains(index) ||
+                 groups_.find_group_number(index) != GroupTable::no_group
+             ? 0
+             : TileTable::count_uniform_steps(get_store().get_element(index));
 }
 
 void MirroredWorld::handle_movement(std::span<const ObjectIndex> indexes) {

@@ -11,10 +11,12 @@
 namespace nimbara::gateway {
 
 // It belongs to the main thread. Workers read its versions.
-class MirroredWorld final : private MirrorObserver {
+class MirroredWorld final : private MirrorObserver, private UniformRows::Policy {
  public:
   explicit MirroredWorld(ShardLinks& links)
-      : mirror_(links, *this), tiles_(mirror_.get_store(), field_filter_, changes_) {}
+      : mirror_(links, *this),
+        uniform_rows_(mirror_.enable_uniform_rows(*this)),
+        tiles_(mirror_.get_store(), uniform_rows_, field_filter_, changes_) {}
 
   void install_definition(const proto::WorldDefinition& definition);
   // As in CityMirror.
@@ -33,12 +35,18 @@ class MirroredWorld final : private MirrorObserver {
   void handle_moves(std::span<const ObjectIndex> indexes) override { tiles_.record_moves(indexes); }
   void handle_upsert(ObjectIndex index, const Object* before) override;
   void handle_removal(ObjectIndex index) override;
+  [[nodiscard]] std::uint32_t count_uniform_steps(ObjectIndex index) const override;
+  [[nodiscard]] std::uint32_t get_step_stamp() const override {
+    return ElementState::make_step_stamp(update_slot_, tiles_.get_period());
+  }
+  void handle_release(ObjectIndex index) override { tiles_.record_release(index); }
   void mark_holder_changed(ObjectId holder);
   void choose_step_copying(ObjectIndex index);
+  void renew_records();
   void copy_changes(const WorldChanges& changes, WorldVersion& version) const;
-  void copy_tiles(const IndexSet& indexes, std::vector<TileContent>& tiles) const;
 
   CityMirror mirror_;
+  UniformRows& uniform_rows_;
   WorldChanges changes_;  // Since the latest version.
   FieldFilter field_filter_;
   TileTable tiles_;
@@ -47,8 +55,9 @@ class MirroredWorld final : private MirrorObserver {
   DoorIndex doors_;
   VersionPool versions_;
   HashMap<ObjectId, std::size_t> holder_topic_counts_;
-  IndexSet objects_with_steps_;  // As WorldVersion::Record::has_steps.
-  // Both by ObjectIndex.
+  IndexSet objects_with_steps_;  // As ObjectRecord::has_steps.
+  // All three by ObjectIndex.
+  std::vector<RecordPointer> records_;  // As in ObjectTable::Sources, at the latest version.
   std::vector<ObjectHistory> histories_;
   std::vector<PartitionId> last_partitions_;
   std::uint64_t last_holder_revision_ = 0;

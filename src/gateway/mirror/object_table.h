@@ -5,21 +5,58 @@
 #include <vector>
 
 #include "core/check.h"
+#include "gateway/mirror/tile.h"
 #include "gateway/mirror/world_changes.h"
-#include "objects/object_store.h"
 
 namespace nimbara::gateway {
+
+// What the mirror has observed of one object.
+struct ObjectHistory {
+  // Changes with the object's data and with the objects that it holds directly.
+  std::uint64_t holder_revision = 0;
+  // Equal at two times only if the mirror has applied every state of the root between them.
+  std::uint64_t continuity_id = 0;
+  std::uint32_t loan_count = 0;  // Changes whenever the mirror sees the root being lent.
+  // Increases whenever the root's position or instance changes other than by a movement row.
+  std::uint32_t teleport_count = 0;
+};
+
+// An object, with all else that a frame reads of it. The versions share it until it changes.
+struct ObjectRecord : Object, boost::intrusive_ref_counter<ObjectRecord> {
+  ObjectRecord(const Object& object, ObjectIndex object_index)
+      : Object(object), index(object_index) {}
+
+  ObjectIndex index = 0;
+  // The partition that has saved the root's latest change, or 0 if it is unknown.
+  PartitionId last_partition{};
+  // False for an NPC without a holder topic. Unless it is in a group or has departed, only its tile
+  // has its steps.
+  bool has_steps = false;
+  TilePlacement placement;
+  ObjectHistory history;
+  std::shared_ptr<const proto::ObjectData> client_data;  // As FieldFilter::get_filtered_data.
+  std::vector<ObjectId> held_ids;
+};
+using RecordPointer = boost::intrusive_ptr<ObjectRecord>;
 
 // The const methods are those of ObjectStore, and are thread-safe.
 class ObjectTable {
  public:
-  // Makes the table equal to `store`, which differs from it by at most `changes`.
-  void copy_changes(const ObjectStore& store, const WorldChanges& changes);
+  // The arrays are by ObjectIndex. A record has all but the object's movement since its latest
+  // other change.
+  struct Sources {
+    std::span<const RecordPointer> records;
+    std::span<const Object> objects;
+    std::span<const PartitionId> last_partitions;
+  };
+
+  // Makes the table equal to `sources`, which differ from it by at most `changes`.
+  void copy_changes(const Sources& sources, const WorldChanges& changes);
 
   [[nodiscard]] ObjectIndex find_index(ObjectId id) const { return indexes_.find(id); }
   [[nodiscard]] const Object* find(ObjectId id) const {
     const ObjectIndex index = find_index(id);
-    return index == absent_object_index ? nullptr : &objects_[index];
+    return index == absent_object_index ? nullptr : records_[index].get();
   }
   [[nodiscard]] bool contains(ObjectId id) const { return find_index(id) != absent_object_index; }
   [[nodiscard]] const Object& get(ObjectId id) const {
@@ -27,19 +64,23 @@ class ObjectTable {
     NIMBARA_CHECK(object != nullptr, "the mirror lacks object {}", to_number(id));
     return *object;
   }
-  [[nodiscard]] ObjectIndex get_index(const Object& object) const {
-    return static_cast<ObjectIndex>(&object - objects_.data());
+  [[nodiscard]] const ObjectRecord& get_element(ObjectIndex index) const {
+    return *records_[index];
   }
-  [[nodiscard]] const Object& get_element(ObjectIndex index) const { return objects_[index]; }
-  [[nodiscard]] std::span<const Object> get_elements() const { return objects_; }
+  // In these two, `object` is an element of a table.
+  [[nodiscard]] static const ObjectRecord& get_record(const Object& object) {
+    return static_cast<const ObjectRecord&>(object);
+  }
+  [[nodiscard]] static ObjectIndex get_index(const Object& object) {
+    return get_record(object).index;
+  }
   // Requires that the table has `holder`.
   [[nodiscard]] std::span<const ObjectId> get_held_ids(ObjectId holder) const {
-    return held_ids_[get_index(get(holder))];
+    return get_record(get(holder)).held_ids;
   }
 
  private:
-  std::vector<Object> objects_;
-  std::vector<std::vector<ObjectId>> held_ids_;  // By ObjectIndex.
+  std::vector<RecordPointer> records_;
   IdIndex indexes_;
 };
 

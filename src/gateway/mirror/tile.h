@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "log_client/uniform_rows.h"
 #include "objects/object_store.h"
 #include "protocol/codec/view_sections.h"
 
@@ -68,9 +69,13 @@ struct ElementState : RowFields {
     set_flags(links_flag, is_linked ? links_flag : 0);
   }
   void record_change(std::uint32_t period) { set_flags(period_mask, period); }
-  void record_step(Slot slot) { set_flags(step_mask, encode_step(slot)); }
+  // `stamp` is from make_step_stamp.
+  void record_step(std::uint32_t stamp) { set_flags(step_mask | period_mask, stamp); }
+  [[nodiscard]] static std::uint32_t make_step_stamp(Slot slot, std::uint32_t period) {
+    return encode_step(slot) | (period & period_mask);
+  }
 
- private:
+ protected:
   static constexpr std::size_t version_index = row_field_count;
   static constexpr std::size_t flags_index = row_field_count + 1;
   static_assert(flags_index < std::tuple_size_v<RowFields>);
@@ -84,6 +89,72 @@ struct ElementState : RowFields {
   void set_flags(std::uint32_t mask, std::uint32_t bits) {
     (*this)[flags_index] = ((*this)[flags_index] & ~mask) | (bits & mask);
   }
+};
+
+// An element as the mirror keeps it. A member of UniformRows has its motion instead of its pose, so
+// its steps leave the tile unchanged: the tick field is the index of its clock, and the horizontal
+// fields are its velocity and its position at step count 0, in quanta and modulo 2^32.
+class StoredState : private ElementState {
+ public:
+  using ElementState::get_version;
+  using ElementState::has_links;
+  using ElementState::record_change;
+  using ElementState::set_member;
+
+  [[nodiscard]] bool is_uniform() const {
+    return ((*this)[flags_index] & step_mask) == uniform_step;
+  }
+  // Requires is_uniform.
+  [[nodiscard]] UniformRows::ClockIndex get_clock_index() const { return (*this)[tick_field]; }
+  // `clocks` are those of the tile's version.
+  [[nodiscard, gnu::always_inline]] ElementState evaluate_state(const SliceClock* clocks) const {
+    ElementState state = *this;
+    if (!is_uniform()) return state;
+    const SliceClock& clock = clocks[get_clock_index()];
+    const auto evaluate_axis = [&](RowField position, RowField velocity) {
+      state[position] = to_view_units(
+          static_cast<std::int32_t>((*this)[position] + (*this)[velocity] * clock.step_count));
+      state[velocity] = to_velocity_units(static_cast<std::int32_t>((*this)[velocity]));
+    };
+    evaluate_axis(x_field, x_velocity_field);
+    evaluate_axis(y_field, y_velocity_field);
+    state[tick_field] = to_number(clock.tick);
+    state.record_step(clock.stamp);
+    return state;
+  }
+
+  // `membership` is that of `object`. A member has no vertical velocity.
+  [[gnu::always_inline]] void set_pose(const Object& object, UniformRows::Membership membership) {
+    const auto& [instance, position, velocity, heading] = object.pose;
+    RowFields& fields = *this;
+    fields[z_field] = to_view_units(position.z);
+    fields[z_velocity_field] = to_velocity_units(velocity.z);
+    fields[heading_field] = heading >> 8U;
+    if (membership.clock != UniformRows::no_clock) {
+      fields[tick_field] = membership.clock;
+      fields[x_field] = position.x - velocity.x * membership.step_count;
+      fields[y_field] = position.y - velocity.y * membership.step_count;
+      fields[x_velocity_field] = velocity.x;
+      fields[y_velocity_field] = velocity.y;
+      return set_flags(step_mask, uniform_step);
+    }
+    fields[tick_field] = to_number(object.tick);
+    fields[x_field] = to_view_units(position.x);
+    fields[y_field] = to_view_units(position.y);
+    fields[x_velocity_field] = to_velocity_units(velocity.x);
+    fields[y_velocity_field] = to_velocity_units(velocity.y);
+  }
+  void record_step(std::uint32_t stamp) {
+    if (!is_uniform()) ElementState::record_step(stamp);
+  }
+  void set_counter(RowField field, std::uint64_t value) { (*this)[field] = value; }
+  // Call it when the object leaves UniformRows.
+  void store_pose(const SliceClock* clocks) {
+    static_cast<ElementState&>(*this) = evaluate_state(clocks);
+  }
+
+ private:
+  static constexpr std::uint32_t uniform_step = 2U << 16U;  // No result of encode_step.
 };
 
 // What movement does not change. An unused element has id 0.
@@ -110,11 +181,15 @@ struct MemberList : boost::intrusive_ref_counter<MemberList> {
 using TileIndex = std::uint32_t;
 inline constexpr TileIndex absent_tile_index = UINT32_MAX;
 
-struct TileContent {
+// Copied on write, so that the versions share it until it changes.
+struct TileContent : boost::intrusive_ref_counter<TileContent> {
+  TileContent(const TileKey& tile_key, boost::intrusive_ptr<MemberList> empty_list,
+              RoundNumber round)
+      : key(tile_key), member_list(std::move(empty_list)), removal_round(round) {}
+
   TileKey key;
-  std::vector<ElementState> states;  // The last one is used.
+  std::vector<StoredState> states;  // The last one is used.
   boost::intrusive_ptr<MemberList> member_list;
-  RoundNumber change_round = 0;   // The first round with this content.
   RoundNumber removal_round = 0;  // At least that in which a member last became invisible.
   std::uint32_t object_count = 0;
   std::uint32_t first_unused_element = 0;  // A lower bound.

@@ -12,18 +12,6 @@ constexpr std::size_t max_elements_per_object = 4;
 // A slice is too short for its cache misses to overlap. This many objects stay in the L2 cache.
 constexpr std::size_t max_deferred_step_count = 512;
 
-[[gnu::always_inline]] inline void copy_pose_fields(const Object& object, RowFields& state) {
-  const Pose& pose = object.pose;
-  state[tick_field] = to_number(object.tick);
-  state[x_field] = to_view_units(pose.position.x);
-  state[y_field] = to_view_units(pose.position.y);
-  state[z_field] = to_view_units(pose.position.z);
-  state[heading_field] = pose.heading >> 8U;
-  state[x_velocity_field] = to_velocity_units(pose.velocity.x);
-  state[y_velocity_field] = to_velocity_units(pose.velocity.y);
-  state[z_velocity_field] = to_velocity_units(pose.velocity.z);
-}
-
 bool is_visible(const Object& object) {
   return object.id != ObjectId{} && object.has_pose && object.layers != 0 &&
          (object.data->kind() != proto::KIND_CONTAINER || !is_bug_planted("view_omits_containers"));
@@ -41,9 +29,32 @@ std::vector<TileMember>& edit_members(TileContent& tile) {
 }  // namespace
 
 [[gnu::always_inline]] inline TileContent& TileTable::edit_tile(TileIndex index) {
-  changes_.tiles.insert_index(index);
-  tiles_[index].change_round = round_number_ + 1;
-  return tiles_[index];
+  boost::intrusive_ptr<TileContent>& tile = tiles_[index];
+  if (tile->use_count() > 1) {
+    tile = new TileContent(*tile);
+    changes_.tiles.insert_index(index);
+  }
+  return *tile;
+}
+
+std::uint32_t TileTable::count_uniform_steps(const Object& object) {
+  constexpr std::uint32_t max_step_count = 1U << 16U;
+  const auto count_steps = [](std::int32_t position, std::int32_t velocity) {
+    constexpr std::uint32_t max_offset = (1U << tile_shift) - 1;
+    const std::uint32_t offset = position & max_offset;
+    if (velocity == 0) return max_step_count;
+    return velocity > 0 ? (max_offset - offset) / velocity : offset / (0U - velocity);
+  };
+  const auto& [instance, position, velocity, heading] = object.pose;
+  return velocity.z != 0 ? 0
+                         : std::min({count_steps(position.x, velocity.x),
+                                     count_steps(position.y, velocity.y), max_step_count});
+}
+
+void TileTable::record_release(ObjectIndex index) {
+  const auto [tile, element] = get_placement(index);
+  if (tile != absent_tile_index)
+    edit_tile(tile).states[element].store_pose(uniform_rows_.get_clocks().data());
 }
 
 void TileTable::record_steps(std::span<const ObjectIndex> indexes, Slot slot) {
@@ -57,14 +68,15 @@ void TileTable::flush_steps() {
   constexpr std::size_t prefetch_distance = 16;
   const std::span<const ObjectIndex> indexes = stepped_indexes_;
   const std::span<const Object> objects = store_.get_elements();
+  const std::uint32_t stamp = ElementState::make_step_stamp(step_slot_, period_);
   for (const ObjectIndex index : indexes) {
     if (const TileIndex tile = get_placement(index).tile; tile != absent_tile_index)
-      __builtin_prefetch(&tiles_[tile].states);
+      __builtin_prefetch(tiles_[tile].get());
   }
   for (std::size_t position = 0; position < indexes.size(); ++position) {
     if (position + prefetch_distance < indexes.size()) {
       const auto [tile, element] = get_placement(indexes[position + prefetch_distance]);
-      if (tile != absent_tile_index) prefetch_range(tiles_[tile].states[element]);
+      if (tile != absent_tile_index) prefetch_range(std::span(&tiles_[tile]->states[element], 1));
     }
     const ObjectIndex index = indexes[position];
     const auto [tile_index, element] = get_placement(index);
@@ -78,10 +90,8 @@ void TileTable::flush_steps() {
                               tile.member_list->members[element].high_bits)) [[unlikely]] {
       record_change(index);
     }
-    ElementState& state = tile.states[element];
-    copy_pose_fields(object, state);
-    state.record_change(period_);
-    state.record_step(step_slot_);
+    tile.states[element].set_pose(object, uniform_rows_.get_membership(index));
+    tile.states[element].record_step(stamp);
   }
   stepped_indexes_.clear();
 }
@@ -91,7 +101,7 @@ void TileTable::record_moves(std::span<const ObjectIndex> indexes) {
     const auto [tile, element] = get_placement(index);
     if (tile == absent_tile_index) continue;
     const Object& object = store_.get_elements()[index];
-    tiles_[tile].states[element][move_sequence_field] = object.last_move_sequence;
+    edit_tile(tile).states[element].set_counter(move_sequence_field, object.last_move_sequence);
     has_postures_ = has_postures_ || object.posture != Posture{};
     if (object.last_move_sequence > UINT32_MAX) record_change(index);
   }
@@ -105,7 +115,7 @@ void TileTable::record_change(ObjectIndex index) {
 void TileTable::remove_object(ObjectIndex index) {
   const TileIndex tile = get_placement(index).tile;
   if (tile == absent_tile_index) return;
-  tiles_[tile].removal_round = round_number_ + 1;
+  edit_tile(tile).removal_round = round_number_ + 1;
   vacate_element(index);
   shrink_tile(tile);
 }
@@ -132,7 +142,8 @@ TileIndex TileTable::open_tile(const TileKey& key) {
   }
   index = unused_indexes_.back();
   unused_indexes_.pop_back();
-  tiles_[index] = {.key = key, .member_list = new MemberList, .removal_round = round_number_ + 1};
+  tiles_[index] = new TileContent(key, new MemberList, round_number_ + 1);
+  changes_.tiles.insert_index(index);
   directory_.insert_tile(key, index);
   changes_.has_tile_directory = true;
   new_tiles_.push_back({key, period_});
@@ -147,7 +158,7 @@ void TileTable::place_object(ObjectIndex index) {
   const TileKey key = get_tile_key(object);
   const TileIndex previous = get_placement(index).tile;
   if (previous != absent_tile_index) {
-    if (tiles_[previous].key == key && update_member(index)) return;
+    if (tiles_[previous]->key == key && update_member(index)) return;
     vacate_element(index);
     shrink_tile(previous);
   }
@@ -171,7 +182,7 @@ bool TileTable::update_member(ObjectIndex index) {
     edit_members(tile)[element].details = details;
     tile.states[element].set_member(make_version(), !details->links().empty());
   }
-  copy_state(object, tile.states[element]);
+  copy_state(index, tile.states[element]);
   return true;
 }
 
@@ -186,7 +197,7 @@ void TileTable::occupy_element(TileIndex tile_index, TileMember member) {
   }
   member.serial_number = make_version();
   tile.states[element].set_member(member.serial_number, !member.details->links().empty());
-  copy_state(store_.get_element(member.index), tile.states[element]);
+  copy_state(member.index, tile.states[element]);
   placements_[member.index].placement = {tile_index, element};
   changes_.changed_objects.insert_index(member.index);
   members[element] = std::move(member);
@@ -208,7 +219,7 @@ TileMember TileTable::vacate_element(ObjectIndex index) {
 }
 
 void TileTable::shrink_tile(TileIndex tile_index) {
-  const TileContent& tile = tiles_[tile_index];
+  const TileContent& tile = edit_tile(tile_index);
   while (tile.states.size() > max_elements_per_object * tile.object_count + block_element_count)
     occupy_element(tile_index, vacate_element(tile.member_list->members.back().index));
   if (tile.object_count > 0) return;
@@ -217,10 +228,11 @@ void TileTable::shrink_tile(TileIndex tile_index) {
   unused_indexes_.push_back(tile_index);
 }
 
-void TileTable::copy_state(const Object& object, ElementState& state) const {
-  copy_pose_fields(object, state);
-  state[move_sequence_field] = object.last_move_sequence;
-  state[action_sequence_field] = object.data->input().last_action_sequence();
+void TileTable::copy_state(ObjectIndex index, StoredState& state) const {
+  const Object& object = store_.get_element(index);
+  state.set_pose(object, uniform_rows_.get_membership(index));
+  state.set_counter(move_sequence_field, object.last_move_sequence);
+  state.set_counter(action_sequence_field, object.data->input().last_action_sequence());
   state.record_change(period_);
 }
 

@@ -10,8 +10,16 @@ namespace nimbara::gateway {
 class TileTable {
  public:
   // It adds its own changes to `changes`.
-  TileTable(const ObjectStore& store, const FieldFilter& field_filter, WorldChanges& changes)
-      : store_(store), field_filter_(field_filter), changes_(changes) {}
+  TileTable(const ObjectStore& store, const UniformRows& uniform_rows,
+            const FieldFilter& field_filter, WorldChanges& changes)
+      : store_(store),
+        uniform_rows_(uniform_rows),
+        field_filter_(field_filter),
+        changes_(changes) {}
+
+  // For UniformRows::Policy. Returns the steps for which `object` stays in its tile.
+  [[nodiscard]] static std::uint32_t count_uniform_steps(const Object& object);
+  void record_release(ObjectIndex index);
 
   // It may defer the work until flush_steps, which must precede another `slot` and begin_round.
   void record_steps(std::span<const ObjectIndex> indexes, Slot slot);
@@ -36,7 +44,9 @@ class TileTable {
     return placements_[index].placement;
   }
   // By TileIndex.
-  [[nodiscard]] std::span<const TileContent> get_tiles() const { return tiles_; }
+  [[nodiscard]] std::span<const boost::intrusive_ptr<TileContent>> get_tiles() const {
+    return tiles_;
+  }
   [[nodiscard]] const TileDirectory& get_directory() const { return directory_; }
   // Returns those of the last max_period_count periods, oldest first.
   [[nodiscard]] const std::vector<NewTile>& get_new_tiles() const { return new_tiles_; }
@@ -56,14 +66,15 @@ class TileTable {
   TileMember vacate_element(ObjectIndex index);
   // Compacts a sparse tile, and frees one without objects.
   void shrink_tile(TileIndex tile_index);
-  void copy_state(const Object& object, ElementState& state) const;
+  void copy_state(ObjectIndex index, StoredState& state) const;
   [[nodiscard]] std::uint32_t make_version() { return last_version_ += 2; }  // Never 0.
 
   const ObjectStore& store_;
+  const UniformRows& uniform_rows_;
   const FieldFilter& field_filter_;
   WorldChanges& changes_;
   TileDirectory directory_;
-  std::vector<TileContent> tiles_;
+  std::vector<boost::intrusive_ptr<TileContent>> tiles_;
   std::vector<TileIndex> unused_indexes_;
   std::vector<PlacedObject> placements_;  // By ObjectIndex.
   std::vector<ObjectIndex> changed_indexes_;

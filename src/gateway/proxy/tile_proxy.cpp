@@ -3,25 +3,39 @@
 #include "core/prefetch.h"
 
 namespace nimbara::gateway {
+namespace {
 
+void set_content(const TileContent& content, Tile& tile) {
+  tile.states = content.states;
+  tile.member_list = content.member_list.get();
+  tile.removal_round = content.removal_round;
+  tile.object_count = content.object_count;
+  tile.has_changed = true;
+}
+
+}  // namespace
+
+// Both versions exist, so equal pointers mean equal contents.
 void TileProxy::install_version(const WorldVersion& version) {
   constexpr std::size_t prefetch_distance = 8;
-  version_ = &version;
-  tiles_by_index_.assign(version.tiles.size(), nullptr);
-  for (std::size_t position = 0; position < tiles_.size();) {
-    if (position + 2 * prefetch_distance < tiles_.size()) {
-      prefetch_range(std::span(tiles_[position + 2 * prefetch_distance].get(), 1));
-      if (const TileIndex index = tiles_[position + prefetch_distance]->index;
-          index != absent_tile_index)
-        prefetch_range(std::span(&version.tiles[index], 1));
-    }
-    if (tiles_[position]->view_count > 0) {
-      update_tile(*tiles_[position++]);
-    } else {
-      tiles_[position] = std::move(tiles_.back());
-      tiles_.pop_back();
-    }
+  changed_indexes_.clear();
+  for (TileIndex index = 0; index < tiles_.size(); ++index) {
+    if (version.tiles[index] != version_->tiles[index] && tiles_[index])
+      changed_indexes_.push_back(index);
   }
+  version_ = &version;
+  clocks_ = version.clocks;
+  tiles_.resize(version.tiles.size());
+  for (std::size_t position = 0; position < changed_indexes_.size(); ++position) {
+    if (position + prefetch_distance < changed_indexes_.size()) {
+      const TileIndex index = changed_indexes_[position + prefetch_distance];
+      prefetch_range(std::span(tiles_[index].get(), 1));
+      prefetch_range(std::span(version.tiles[index].get(), 1));
+    }
+    update_tile(changed_indexes_[position]);
+  }
+  reopen_empty_tiles();
+  discard_unheld_tiles();
 }
 
 Tile* TileProxy::find_tile(const TileKey& key) {
@@ -37,33 +51,56 @@ void TileProxy::collect_tiles(bool is_coarse, InstanceId instance, Vector3 cente
 }
 
 Tile& TileProxy::add_tile(TileIndex index) {
-  Tile& tile = *tiles_.emplace_back(
-      std::make_unique<Tile>(Tile{.key = version_->tiles[index].key, .index = index}));
-  update_tile(tile);
-  return tile;
+  const TileContent& content = *version_->tiles[index];
+  tiles_[index] = std::make_unique<Tile>(Tile{.key = content.key});
+  set_content(content, *tiles_[index]);
+  return *tiles_[index];
 }
 
-void TileProxy::update_tile(Tile& tile) {
-  if (tile.index == absent_tile_index || version_->tiles[tile.index].object_count == 0 ||
-      version_->tiles[tile.index].key != tile.key) {
-    tile.index = version_->tile_directory.find_tile(tile.key);
+void TileProxy::update_tile(TileIndex index) {
+  const TileContent& content = *version_->tiles[index];
+  Tile& tile = *tiles_[index];
+  if (content.object_count > 0 && content.key == tile.key) return set_content(content, tile);
+  set_content(TileContent(tile.key, empty_list_, version_->round_number), tile);
+  empty_tiles_.push_back(std::move(tiles_[index]));
+}
+
+void TileProxy::reopen_empty_tiles() {
+  for (std::unique_ptr<Tile>& tile : empty_tiles_) {
+    if (tile->view_count == 0) {
+      tile.reset();
+    } else if (const TileIndex index = version_->tile_directory.find_tile(tile->key);
+               index != absent_tile_index) {
+      set_content(*version_->tiles[index], *tile);
+      tiles_[index] = std::move(tile);
+    }
   }
-  if (tile.index == absent_tile_index) {
-    if (std::exchange(tile.object_count, 0) == 0) return;
-    tile.states = {};
-    tile.member_list = empty_list_.get();
-    tile.removal_round = tile.change_round = version_->round_number;
-    tile.is_snapshot_current = false;
+  std::erase(empty_tiles_, nullptr);
+}
+
+// Each version checks a part of them.
+void TileProxy::discard_unheld_tiles() {
+  constexpr std::size_t part_count = 61;  // A prime, because a worker may skip versions regularly.
+  for (std::size_t index = version_->round_number % part_count; index < tiles_.size();
+       index += part_count) {
+    if (tiles_[index] && tiles_[index]->view_count == 0) tiles_[index].reset();
+  }
+}
+
+// An unchanged tile keeps its snapshot, which the views of several rounds then share.
+void TileProxy::renew_snapshot(Tile& tile) const {
+  tile.snapshot_round = get_round_number();
+  const auto has_stepped = [&](const StoredState& state) {
+    return state.is_uniform() &&
+           static_cast<std::uint32_t>(clocks_[state.get_clock_index()].tick) !=
+               tile.snapshot->states[&state - tile.states.data()][tick_field];
+  };
+  if (!std::exchange(tile.has_changed, false) && std::ranges::none_of(tile.states, has_stepped))
     return;
-  }
-  const TileContent& content = version_->tiles[tile.index];
-  tile.states = content.states;
-  tile.member_list = content.member_list.get();
-  tile.removal_round = content.removal_round;
-  tile.object_count = content.object_count;
-  if (std::exchange(tile.change_round, content.change_round) != content.change_round)
-    tile.is_snapshot_current = false;
-  tiles_by_index_[tile.index] = &tile;
+  std::vector<ElementState> states;
+  states.reserve(tile.states.size());
+  for (const StoredState& state : tile.states) states.push_back(state.evaluate_state(get_clocks()));
+  tile.snapshot = new TileSnapshot(tile.member_list, std::move(states));
 }
 
 }  // namespace nimbara::gateway

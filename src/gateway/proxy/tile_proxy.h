@@ -21,7 +21,7 @@ struct TileSnapshot : boost::intrusive_ref_counter<TileSnapshot, boost::thread_u
 
   [[nodiscard]] std::span<const TileMember> get_members() const { return member_list->members; }
   // Returns whether `element` has the member and the details of `state`. It reads no member.
-  [[nodiscard]] bool has_version_of(const ElementState& state, std::size_t element) const {
+  [[nodiscard]] bool has_version_of(const auto& state, std::size_t element) const {
     return state.get_version() == (element < states.size() ? states[element].get_version() : 0);
   }
   [[nodiscard]] bool has_member(const TileMember& member, std::size_t element) const {
@@ -43,17 +43,16 @@ struct alignas(64) Tile {
   TileKey key;
   std::uint32_t view_count = 0;
   // These four are those of the present version, and empty if it lacks the tile.
-  std::span<const ElementState> states;
+  std::span<const StoredState> states;
   const MemberList* member_list = nullptr;
   RoundNumber removal_round = 0;
   std::uint32_t object_count = 0;
-  bool is_snapshot_current = false;
-  SnapshotPointer snapshot;  // The latest one.
+  bool has_changed = true;         // Since `snapshot`, apart from the steps of uniform elements.
+  SnapshotPointer snapshot;        // The latest one.
+  RoundNumber snapshot_round = 0;  // The latest one in which `snapshot` was current.
   // Each of these belongs to the named class, which validates it.
   std::uint32_t base_layer_number = 0;
   std::uint32_t near_selector_index = 0;
-  TileIndex index = absent_tile_index;
-  RoundNumber change_round = 0;
 };
 
 struct TileLocation {
@@ -61,7 +60,7 @@ struct TileLocation {
   std::uint32_t element = 0;
 };
 
-// A Tile keeps its address while it is held, and otherwise until the next install_version.
+// A Tile keeps its address while it is held, and otherwise at least until the next install_version.
 class TileProxy {
  public:
   // `version` must exist until the next call has returned.
@@ -71,7 +70,7 @@ class TileProxy {
   [[nodiscard]] bool has_postures() const { return version_->has_postures; }
   [[nodiscard]] const std::vector<NewTile>& get_new_tiles() const { return version_->new_tiles; }
   [[nodiscard]] TileLocation get_location(ObjectIndex index) {
-    const auto [tile, element] = version_->records[index].placement;
+    const auto [tile, element] = version_->store.get_element(index).placement;
     return {tile == absent_tile_index ? nullptr : &open_tile(tile), element};
   }
   [[nodiscard]] TileLocation find_location(ObjectId id) {
@@ -86,25 +85,35 @@ class TileProxy {
 
   static void hold_tile(Tile& tile) { ++tile.view_count; }
   static void release_tile(Tile& tile) { --tile.view_count; }
-  static const SnapshotPointer& take_snapshot(Tile& tile) {
-    if (!std::exchange(tile.is_snapshot_current, true))
-      tile.snapshot = new TileSnapshot(tile.member_list, {tile.states.begin(), tile.states.end()});
+  // For StoredState::evaluate_state.
+  [[nodiscard]] const SliceClock* get_clocks() const { return clocks_.data(); }
+  [[nodiscard]] ElementState get_state(const Tile& tile, std::uint32_t element) const {
+    return tile.states[element].evaluate_state(get_clocks());
+  }
+  const SnapshotPointer& take_snapshot(Tile& tile) const {
+    if (tile.snapshot_round != get_round_number()) renew_snapshot(tile);
     return tile.snapshot;
   }
 
  private:
   [[nodiscard]] Tile& open_tile(TileIndex index) {
-    Tile* tile = tiles_by_index_[index];
+    Tile* tile = tiles_[index].get();
     return tile != nullptr ? *tile : add_tile(index);
   }
   Tile& add_tile(TileIndex index);
-  void update_tile(Tile& tile);
+  void update_tile(TileIndex index);
+  // Moves the tiles that have objects again from empty_tiles_ to tiles_.
+  void reopen_empty_tiles();
+  void discard_unheld_tiles();
+  void renew_snapshot(Tile& tile) const;
 
   const WorldVersion* version_ = nullptr;
-  std::vector<std::unique_ptr<Tile>> tiles_;
-  std::vector<Tile*> tiles_by_index_;  // Null for the tiles that tiles_ lacks.
+  std::vector<SliceClock> clocks_;            // A copy, whose random reads hit this thread's cache.
+  std::vector<std::unique_ptr<Tile>> tiles_;  // By TileIndex. Null until it is opened.
+  std::vector<std::unique_ptr<Tile>> empty_tiles_;  // Those that the version lacks.
+  std::vector<TileIndex> changed_indexes_;
   std::vector<TileIndex> collected_indexes_;
-  boost::intrusive_ptr<const MemberList> empty_list_ = new MemberList;
+  boost::intrusive_ptr<MemberList> empty_list_ = new MemberList;
 };
 
 }  // namespace nimbara::gateway

@@ -45,21 +45,21 @@ class WorldProxy {
   // Returns the data without the fields that clients must not receive.
   [[nodiscard]] const std::shared_ptr<const proto::ObjectData>& get_client_data(
       const Object& object) const {
-    return version_->records[get_store().get_index(object)].client_data;
+    return ObjectTable::get_record(object).client_data;
   }
   [[nodiscard]] const std::string& get_client_public_state(const Object& object) const {
     return get_client_data(object)->public_state();
   }
   [[nodiscard]] const ObjectHistory& get_history(const Object& object) const {
-    return version_->records[get_store().get_index(object)].history;
+    return ObjectTable::get_record(object).history;
   }
-  // See WorldVersion::Record.
+  // See ObjectRecord.
   [[nodiscard]] bool has_steps(const Object& object) const {
-    return version_->records[get_store().get_index(object)].has_steps;
+    return ObjectTable::get_record(object).has_steps;
   }
   // Returns the partition that has saved the root's latest change, or PartitionId{} if unknown.
   [[nodiscard]] PartitionId get_last_partition(const Object& root) const {
-    return version_->last_partitions[get_store().get_index(root)];
+    return ObjectTable::get_record(root).last_partition;
   }
 
  private:

@@ -22,6 +22,10 @@ class CityMirror {
     return router_.take_rerouted_holders();
   }
 
+  // As in MirrorStore.
+  UniformRows& enable_uniform_rows(UniformRows::Policy& policy) {
+    return store_.enable_uniform_rows(policy);
+  }
   // Returns false if the update is ignored.
   bool apply_update(ShardFeed& feed, const proto::FeedUpdate& update);
   // See ObjectLocator::handle_message.

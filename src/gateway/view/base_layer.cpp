@@ -26,7 +26,8 @@ RowSelection choose_rows(const FrameScope& scope, const FramePlan& plan, const V
                                                               scope.policy.mid.entry_radius);
   const RowSelection rows = is_far ? plan.far_rows : plan.mid_rows;
   const ViewRange range{scope.viewpoint, scope.policy.get_tier(key.is_coarse).entry_radius};
-  return rows == RowSelection::all || has_element_entered(*viewed.base, viewed.tile->states, range)
+  return rows == RowSelection::all || has_element_entered(*viewed.base, *viewed.tile,
+                                                          scope.workspace.world.get_tiles(), range)
              ? RowSelection::all
              : rows;
 }
@@ -255,7 +256,8 @@ void BaseLayer::settle_loose_objects(const FrameScope& scope) {
     if (tile != nullptr && has_tile(*tile) && !scope.withheld.contains(id)) {
       if (!tiles_[tile->base_layer_number].distant_elements.contains(element)) return true;
       // The update had no row for it, so its element still has a distant state.
-      if (scope.get_range(tile->key).contains(tile->states[element].get_position())) return false;
+      if (scope.get_range(tile->key).contains(table_.get_state(*tile, element).get_position()))
+        return false;
     }
     append_removal_section(id, scope.workspace.output);
     return true;

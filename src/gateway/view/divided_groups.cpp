@@ -28,7 +28,7 @@ MemberWait find_member_wait(const WorldProxy& world, const LinkProxy& links,
     if (merged.may_have_several_origins() &&
         merged.get_origin_key(index) != merged.get_origin_key(store.get_index(character)))
       continue;
-    const Object& member = store.get_elements()[index];
+    const Object& member = store.get_element(index);
     for (const std::uint64_t link : member.data->links()) {
       const Object* other = store.find(ObjectId{link});
       if (other == nullptr && !world.get_topics().is_topic_ready({.holder = ObjectId{link}}) &&

@@ -22,7 +22,9 @@ std::size_t find_cell(std::int32_t coordinate, std::int32_t tile_coordinate) {
 
 }  // namespace
 
-void NearSelector::begin_round(Slot slot, std::uint32_t period, bool omits_early_steps) {
+void NearSelector::begin_round(const TileProxy& tiles, Slot slot, std::uint32_t period,
+                               bool omits_early_steps) {
+  clocks_ = tiles.get_clocks();
   omits_early_steps_ = omits_early_steps;
   slot_ = slot;
   period_ = period;
@@ -62,7 +64,7 @@ std::span<const NearObject> NearSelector::select_objects(const ViewPolicy& polic
 
 [[gnu::always_inline]] inline NearSelector::GridEntry NearSelector::make_entry(
     const Tile& tile, std::uint32_t element) const {
-  const ElementState& state = tile.states[element];
+  const ElementState state = tile.states[element].evaluate_state(clocks_);
   const auto convert = [&](RowField field) {
     return static_cast<float>(static_cast<std::int32_t>(state[field]));
   };
@@ -84,7 +86,7 @@ const NearSelector::Grid& NearSelector::open_grid(Tile& tile) {
   const Grid& grid = grids_.emplace_back(Grid{tile.key, offsets_.size()});
   const auto visit_changing_elements = [&](auto visit) {
     for (std::uint32_t element = 0; element < tile.states.size(); ++element) {
-      const ElementState& state = tile.states[element];
+      const ElementState state = tile.states[element].evaluate_state(clocks_);
       if (state.get_change_age(period_) == max_period_count && !state.has_stepped_in(slot_))
         continue;
       const std::size_t line =

@@ -30,7 +30,7 @@ struct NearQuery {
 class NearSelector {
  public:
   // `period` has the latest changes. An early step is one of the slot after `slot`.
-  void begin_round(Slot slot, std::uint32_t period, bool omits_early_steps);
+  void begin_round(const TileProxy& tiles, Slot slot, std::uint32_t period, bool omits_early_steps);
   // Returns the changed objects up to the distance of the required number of objects that have
   // stepped, plus the margin. Those of a tile are adjacent. The result is valid until the next
   // call. `radius` is the previous distance of this view, or 0, and becomes the new one.
@@ -59,6 +59,7 @@ class NearSelector {
   // `search_radius` if there are fewer.
   [[nodiscard]] float find_distance(std::size_t rank, float search_radius) const;
 
+  const SliceClock* clocks_ = nullptr;
   Slot slot_{};
   std::uint32_t period_ = 0;
   bool omits_early_steps_ = false;

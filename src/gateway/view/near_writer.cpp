@@ -136,12 +136,13 @@ void NearWriter::write_group(GroupTable::GroupNumber number) {
 }
 
 void NearWriter::write_member(ObjectIndex index) {
-  const Object& object = workspace_.world.get_store().get_elements()[index];
+  const Object& object = workspace_.world.get_store().get_element(index);
   if (!scope_.withheld.is_empty() && scope_.withheld.contains(object.id)) return;
   const auto [tile, element] = workspace_.world.get_tiles().get_location(index);
   const std::optional<std::uint32_t> number =
       tile == nullptr ? std::nullopt : base_layer_.open_tile(scope_, *tile);
-  if (!number || !scope_.get_range(tile->key).contains(tile->states[element].get_position()))
+  if (!number || !scope_.get_range(tile->key).contains(
+                     workspace_.world.get_tiles().get_state(*tile, element).get_position()))
     return write_removal(object.id);
   open_tile(*number);
   write_element(element);

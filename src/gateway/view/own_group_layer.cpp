@@ -39,7 +39,7 @@ OwnGroupLayer::MemberVector OwnGroupLayer::collect_members(const FrameScope& sco
   WorldProxy& world = scope.workspace.world;
   MemberVector members;
   for (const ObjectIndex index : scope.own_group) {
-    const Object& object = world.get_store().get_elements()[index];
+    const Object& object = world.get_store().get_element(index);
     const auto [tile, element] = world.get_tiles().get_location(index);
     const Member* previous = find_member(object.id);
     if (previous != nullptr && scope.withheld.is_frozen(object.id)) {
@@ -47,7 +47,7 @@ OwnGroupLayer::MemberVector OwnGroupLayer::collect_members(const FrameScope& sco
     } else if (tile != nullptr && !scope.withheld.contains(object.id) &&
                (previous != nullptr || scope.can_enter_view(index) ||
                 base_layer.has_object(object.id))) {
-      const ElementState& state = tile->states[element];
+      const ElementState state = world.get_tiles().get_state(*tile, element);
       // Unchanged details save three cache misses.
       if (previous != nullptr && previous->state.get_version() == state.get_version()) {
         members.push_back({previous->header, state, previous->details});

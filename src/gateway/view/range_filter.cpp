@@ -52,13 +52,14 @@ ElementSet collect_distant_elements(const TileSnapshot& snapshot, const ViewRang
   return elements;
 }
 
-bool has_element_entered(const TileSnapshot& base, std::span<const ElementState> states,
+bool has_element_entered(const TileSnapshot& base, const Tile& tile, const TileProxy& tiles,
                          const ViewRange& range) {
   if (are_bounds_in_range(base, range)) return false;
-  for (std::size_t element = 0; element < std::min(base.states.size(), states.size()); ++element) {
+  for (std::size_t element = 0; element < std::min(base.states.size(), tile.states.size());
+       ++element) {
     if (!range.contains(base.states[element].get_position()) &&
-        base.has_version_of(states[element], element) &&
-        range.contains(states[element].get_position()))
+        base.has_version_of(tile.states[element], element) &&
+        range.contains(tiles.get_state(tile, element).get_position()))
       return true;
   }
   return false;

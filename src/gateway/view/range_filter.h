@@ -46,9 +46,8 @@ struct ViewRange {
 // Returns the used elements of `snapshot` whose position is outside `range`.
 [[nodiscard]] ElementSet collect_distant_elements(const TileSnapshot& snapshot,
                                                   const ViewRange& range);
-// Returns whether an element is outside `range` in `base`, and inside it in `states`.
-[[nodiscard]] bool has_element_entered(const TileSnapshot& base,
-                                       std::span<const ElementState> states,
-                                       const ViewRange& range);
+// Returns whether an element is outside `range` in `base`, and inside it in `tile`.
+[[nodiscard]] bool has_element_entered(const TileSnapshot& base, const Tile& tile,
+                                       const TileProxy& tiles, const ViewRange& range);
 
 }  // namespace nimbara::gateway

@@ -19,10 +19,11 @@ void TileEncoder::begin_round(bool has_few_views) {
 
 TileUpdate TileEncoder::plan_update(Tile& tile, const TileSnapshot& base, RowSelection rows) {
   if (rows == RowSelection::essential && base.member_list == tile.member_list &&
-      std::ranges::none_of(tile.states, &ElementState::has_links)) {
+      std::ranges::none_of(tile.states,
+                           [](const StoredState& state) { return state.has_links(); })) {
     return {&base};
   }
-  const SnapshotPointer& present = TileProxy::take_snapshot(tile);
+  const SnapshotPointer& present = world_.get_tiles().take_snapshot(tile);
   if (present == &base) return {present};
   if (!is_shared(tile, base)) return make_update(tile, base, rows);
   TileUpdate& update = open_entry(tile, base).updates[static_cast<std::size_t>(rows)];
@@ -99,7 +100,8 @@ bool TileEncoder::is_shared(const Tile& tile, const TileSnapshot& base) const {
 
 TileEncoder::CacheEntry& TileEncoder::open_entry(Tile& tile, const TileSnapshot& base) {
   // All tiles share the empty snapshot, so it can't be a key.
-  const TileSnapshot& key = &base == empty_snapshot_ ? *TileProxy::take_snapshot(tile) : base;
+  const TileSnapshot& key =
+      &base == empty_snapshot_ ? *world_.get_tiles().take_snapshot(tile) : base;
   if (std::exchange(key.cache_round, round_count_) != round_count_) {
     key.cache_index = entries_.size();
     entries_.emplace_back();
@@ -160,7 +162,7 @@ void TileEncoder::sample_entries(const Tile& tile, const TileSnapshot& base, Til
 
 NearRow TileEncoder::encode_near_row(const Tile& tile, const TileSnapshot& base,
                                      std::uint32_t element) {
-  const ElementState& state = tile.states[element];
+  const ElementState state = world_.get_tiles().get_state(tile, element);
   const std::size_t start = buffer_.get_size();
   if (base.has_version_of(state, element)) {
     const RowFields change = subtract_fields(state, base.states[element]);
@@ -181,8 +183,8 @@ NearRow TileEncoder::encode_near_row(const Tile& tile, const TileSnapshot& base,
 NearRow TileEncoder::encode_record(const Tile& tile, std::uint32_t element) {
   const std::size_t start = buffer_.get_size();
   const TileMember& member = tile.get_members()[element];
-  append_record(make_record_header(member, tile.key), tile.states[element], *member.details,
-                buffer_);
+  append_record(make_record_header(member, tile.key), world_.get_tiles().get_state(tile, element),
+                *member.details, buffer_);
   return {start, buffer_.get_size() - start, NearRow::Type::record};
 }
 

@@ -17,7 +17,9 @@ struct ViewWorkspace {
     period = version.period;
     const bool is_notice = round && round->type == Round::Type::notice;
     encoder.begin_round(/*has_few_views=*/is_notice);
-    if (round) near_selector.begin_round(round->slot, period, /*omits_early_steps=*/is_notice);
+    if (round)
+      near_selector.begin_round(world.get_tiles(), round->slot, period,
+                                /*omits_early_steps=*/is_notice);
     postures.begin_round();
     group_frame_numbers.resize(world.get_groups().get_number_limit());
   }

@@ -12,7 +12,7 @@ namespace nimbara::gateway {
 // steps.
 class PublicationQueue {
  public:
-  // Each publication holds a copy of the mirror, so the oldest ones merge beyond these limits.
+  // Each publication holds a version of the mirror, so the oldest ones merge beyond these limits.
   static constexpr std::size_t max_publication_count = 16;
   static constexpr int max_step_age = 5;
 

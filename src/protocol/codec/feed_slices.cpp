@@ -40,13 +40,16 @@ bool FeedSliceReader::read_update(const google::protobuf::RepeatedPtrField<std::
 }
 
 bool FeedSliceReader::read_slice(VarintReader& reader) {
-  RowList& list = lists_[reader.read_varint()];
+  const auto [entry, is_new_list] = lists_.try_emplace(reader.read_varint());
+  RowList& list = entry->second;
+  if (is_new_list) list.index = lists_.size() - 1;
   const std::uint64_t header = reader.read_varint();
   const std::uint64_t version = header >> 1U;
   auto [bytes, has_edits] = SliceBody::read_body(reader);
   // A second edit would invalidate the rows of the first slice.
   if (reader.has_failed() || std::exchange(list.update_number, update_number_) == update_number_)
     return false;
+  if ((header & 1U) != 0 || has_edits) list.revision = update_number_;
   if ((header & 1U) != 0) {
     list.rows = {};
   } else if (list.rows.empty() ||
@@ -58,8 +61,8 @@ bool FeedSliceReader::read_slice(VarintReader& reader) {
     if (!edits_.take_edits(list.rows.size(), bytes)) return false;
     edits_.edit_rows(list.rows, [](const RowKey& key) { return FeedSlice::Row{key.id}; });
   }
-  prefetch_range(list.rows);
-  slices_.push_back({list.rows, bytes});
+  if (!bytes.empty()) prefetch_range(list.rows);
+  slices_.push_back({list.rows, bytes, list.index, list.revision});
   return are_columns_well_formed(bytes, list.rows.size());
 }
 

@@ -39,7 +39,9 @@ struct FeedSlice {
   };
 
   std::span<Row> rows;
-  std::string_view columns;  // Well-formed.
+  std::string_view columns;      // Well-formed.
+  std::uint32_t list_index = 0;  // Counts the reader's lists from 0.
+  std::uint64_t revision = 0;    // Not 0. It changes with the ids of the list.
 };
 
 // The subscriber's end. It keeps one list for each block number that it has seen.
@@ -54,6 +56,8 @@ class FeedSliceReader {
   struct RowList {
     std::vector<FeedSlice::Row> rows;
     std::uint64_t update_number = 0;  // The update of its latest slice.
+    std::uint64_t revision = 0;
+    std::uint32_t index = 0;
     std::uint8_t version = 0;
   };
 

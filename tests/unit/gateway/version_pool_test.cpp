@@ -13,6 +13,7 @@ TEST(VersionPoolTest, HeldVersionsKeepTheirStateAndReleasedBuffersAreReused) {
   constexpr std::size_t max_held_count = 5;
   std::mt19937_64 random(1);
   ObjectStore store;
+  std::vector<RecordPointer> records;
   VersionPool pool;
   const auto data = std::make_shared<proto::ObjectData>();
   const auto read_ticks = [](const auto& objects) {
@@ -38,11 +39,18 @@ TEST(VersionPoolTest, HeldVersionsKeepTheirStateAndReleasedBuffersAreReused) {
         changes.moved_objects.insert_index(store.find_index(id));
       }
     }
-    held.emplace_back(pool.make_version(changes,
-                                        [&](const WorldChanges& missing, WorldVersion& version) {
-                                          version.store.copy_changes(store, missing);
-                                        }),
-                      read_ticks(store));
+    records.resize(store.get_element_count());
+    changes.changed_objects.visit_indexes([&](ObjectIndex index) {
+      records[index] = new ObjectRecord(store.get_element(index), index);
+    });
+    const std::vector<PartitionId> partitions(records.size());
+    held.emplace_back(
+        pool.make_version(
+            changes,
+            [&](const WorldChanges& missing, WorldVersion& version) {
+              version.store.copy_changes({records, store.get_elements(), partitions}, missing);
+            }),
+        read_ticks(store));
     for (const auto& [version, ticks] : held) ASSERT_EQ(read_ticks(version->store), ticks) << round;
     while (held.size() > random() % (max_held_count + 1))
       held.erase(held.begin() + static_cast<std::ptrdiff_t>(random() % held.size()));
