@@ -258,8 +258,9 @@ class ReplicaProcess::Implementation final : public RecordLog {
 
   void restore_snapshot(const raft::Snapshot& snapshot) {
     spdlog::info("installing a snapshot of {} bytes at index {}", snapshot.state->size(),
-                 to_number(snapshot.metadata.index), GroupCheck::summary);
-    authority_ = Authority(parse_shard_state(*snapshot.state, snapshot.metadata.index));
+                 to_number(snapshot.metadata.index));
+    authority_ =
+        Authority(parse_shard_state(*snapshot.state, snapshot.metadata.index), GroupCheck::summary);
     service_.handle_state_replaced();
     checkpointer_.start_trim();  // Each install adds a checkpoint.
   }
