@@ -15,7 +15,7 @@ namespace {
 constexpr Duration setup_poll_interval = 100ms;
 constexpr Duration setup_progress_interval = 5s;
 constexpr Duration status_timeout = 500ms;
-constexpr Duration final_read_timeout = 5s;
+constexpr Duration final_read_timeout = 30s;
 // A world may be too small to give every node an area. The setup then continues once the map has
 // been unchanged for this long.
 constexpr Duration map_stability_duration = 3s;
@@ -111,15 +111,14 @@ void ClusterMonitor::prepare_phases(Range window_s) {
   }
 }
 
-std::vector<proto::Status> ClusterMonitor::fetch_final_reads() {
+void ClusterMonitor::record_final_reads(HarnessRecord& record) {
   proto::StatusRequest request;
   request.set_includes_objects(true);
-  std::vector<proto::Status> reads;
   for (auto& status : status_client_.fetch_statuses(request, final_read_timeout)) {
     if (status) status->mutable_objects();  // Also present if the district is empty.
-    reads.push_back(std::move(status).value_or(proto::Status{}));
+    if (!status) record.unread_shards.push_back(static_cast<ShardId>(record.final_reads.size()));
+    record.final_reads.push_back(std::move(status).value_or(proto::Status{}));
   }
-  return reads;
 }
 
 void ClusterMonitor::wait_during_setup(const std::function<std::string()>& get_obstacle) {

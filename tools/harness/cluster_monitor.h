@@ -29,8 +29,8 @@ class ClusterMonitor {
   void print_load_progress(const FleetStatus& fleet);
   // Publishes the positions of NPCs if a movement phase that needs them starts in `window_s`.
   void prepare_phases(Range window_s);
-  // Returns HarnessRecord::final_reads.
-  [[nodiscard]] std::vector<proto::Status> fetch_final_reads();
+  // Sets record.final_reads and record.unread_shards.
+  void record_final_reads(HarnessRecord& record);
 
  private:
   // Returns the number of shards whose leader did not answer. If none did, status_ is unchanged.

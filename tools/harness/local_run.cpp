@@ -79,7 +79,7 @@ class ClusterRun {
     bot_processes_.request_stop();
     fleet.stop_bots();
     record.faults = injector.finish();
-    record.final_reads = monitor_.fetch_final_reads();
+    monitor_.record_final_reads(record);
     std::ranges::move(operations_.finish_load(record.final_reads),
                       std::back_inserter(outcome_.crashes));
     collect_crashes(&injector);

@@ -262,6 +262,7 @@ struct HarnessRecord {
   std::vector<OverloadRecord> overloads;
   // By shard: the answer to a StatusRequest with includes_objects after the drain, or an empty one.
   std::vector<proto::Status> final_reads;
+  std::vector<ShardId> unread_shards;  // Those whose leader did not answer that request.
 };
 
 struct History {

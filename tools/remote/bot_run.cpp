@@ -174,7 +174,7 @@ History run_bots(Workload& workload, const ClusterDirectory& directory, const Sh
                                   &MovementPhase::pattern) > 0,
                history.harness);
   fleet.stop_bots();
-  if (is_first_share) history.harness.final_reads = monitor.fetch_final_reads();
+  if (is_first_share) monitor.record_final_reads(history.harness);
   history.clients = fleet.take_histories();
   return history;
 }

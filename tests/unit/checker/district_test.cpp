@@ -567,6 +567,12 @@ TEST_F(DistrictTest, DetectsFinalReadWithObjectOfOtherShard) {
   EXPECT_THAT(find_violations(), Contains(3));
 }
 
+TEST_F(DistrictTest, DetectsMissingFinalRead) {
+  EXPECT_THAT(find_violations(), IsEmpty());
+  history_.harness.unread_shards = {ShardId{1}};
+  EXPECT_THAT(find_violations(), Contains(17));
+}
+
 TEST_F(DistrictTest, DetectsSealThatIsNeverImported) {
   seal_traveler(west);
   time_ += 6s;

@@ -190,6 +190,11 @@ Timeline replay_shards(const HarnessRecord& harness,
   if (harness.initial_world.definition().tick_hz() == 0) {
     throw std::runtime_error("the history's initial world has tick_hz 0");
   }
+  for (const ShardId shard : harness.unread_shards) {
+    if (audited_shard.value_or(shard) != shard) continue;
+    findings.add_violation({Promise::complete_log}, "shard {} did not answer the final read",
+                           to_number(shard));
+  }
   // Only a run on several machines has leader_samples.
   const bool has_common_clock = !harness.clock_samples.empty() && harness.leader_samples.empty();
   Replay replay(harness.initial_world, harness.final_reads, audited_shard, uses_scripted_trades,
