@@ -31,6 +31,7 @@ void read_header(const TableReader& root, Scenario& scenario) {
     root.fail("uses_scripted_trades", "expected a world_directory with the example city's scripts");
   }
   root.read("weave_degrees", scenario.weave_degrees, {0, game::max_weave_degrees});
+  root.read("world_seed", scenario.world_seed);
   std::int64_t seed = 0;
   root.read("seed", seed, {0, std::numeric_limits<double>::max()});
   scenario.seed = static_cast<std::uint64_t>(seed);
@@ -77,6 +78,7 @@ Scenario parse_scenario(std::string_view text) {
                          {"format_version",
                           "name",
                           "seed",
+                          "world_seed",
                           "description",
                           "targeted_defects",
                           "run",

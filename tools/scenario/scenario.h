@@ -405,6 +405,7 @@ struct Scenario {
   std::string name;
   std::string description;
   std::uint64_t seed = 0;
+  std::optional<std::int64_t> world_seed;  // Replaces `seed` for the generated objects.
   RunSettings run;
   Deployment deployment;
   Operations operations;

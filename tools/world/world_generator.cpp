@@ -84,7 +84,9 @@ void define_interiors(const Scenario& scenario, proto::Content& content) {
 class WorldGenerator {
  public:
   explicit WorldGenerator(const Scenario& scenario)
-      : scenario_(scenario), zones_(scenario), random_(scenario.seed, "world") {}
+      : scenario_(scenario),
+        zones_(scenario),
+        random_(scenario.world_seed.value_or(scenario.seed), "world") {}
 
   GeneratedWorld generate() && {
     for (const Placement& placement : scenario_.placements) add_placement(placement);
