@@ -226,3 +226,8 @@ to 500 samples, so a few late actions decide their p99. The holds of 25 ms and t
 
 The limit there is 52 ms. The workers took 1.5 cores and the mirror threads 0.3. The gateways also spent 0.7 core waiting for a CPU although 83% of their CPUs' time was idle, and a worker's round began after a median
 of 3.4 ms, and 10.5 at the p99. So workers that wake together probably share a CPU, which would explain why seven of them don't shorten the slot much.
+
+## Steps that cost by their changes
+
+**Question.** The replicas (86d72fcb) and the gateways (a77bd7c6) no longer visit a row that keeps its velocity, and a node saves its transactions before a catch-up step (a194c845). Do 10,000
+players pass now, and what limits them next? The series is 474e1142 on one shard and on four, with seeds 9601 and 9602, on new machines of the same sizes.
