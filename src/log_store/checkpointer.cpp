@@ -115,15 +115,13 @@ void Checkpointer::advance_checkpoint() {
     next_checkpoint_cost_ +=
         (interval_count + count_static_intervals(count_static_bytes(authority_))) *
         schedule_.interval_byte_count;
-    is_checkpoint_in_progress_ = true;
-    buffer_.emplace();
+    start_copy();
   }
   const std::size_t record_count =
       authority_.get_store().get_dormant_table().get_records().get_pages().get_entry_count();
   base_record_count_ = std::min(base_record_count_, record_count);
   if (!is_checkpoint_in_progress_ && record_count - base_record_count_ >= max_added_record_count) {
-    is_checkpoint_in_progress_ = true;
-    buffer_.emplace();
+    start_copy();
   }
   if (buffer_) base_record_count_ = record_count;
   if (buffer_ && environment_.get_time() >= next_slice_time_) copy_slice();
@@ -160,6 +158,19 @@ void Checkpointer::start_trim() {
 std::shared_ptr<Checkpointer::CapturedState> Checkpointer::capture_state() const {
   return std::make_shared<CapturedState>(CapturedState{
       node_.get_snapshot_metadata(authority_.get_metadata().index), authority_.take_snapshot()});
+}
+
+void Checkpointer::start_copy() {
+  is_checkpoint_in_progress_ = true;
+  const std::size_t element_count = authority_.get_store().get_element_count();
+  if (element_count <= SnapshotBuffer::slice_element_count) {
+    buffer_.emplace();
+    return;
+  }
+  const auto buffer = std::make_shared<SnapshotBuffer>();
+  environment_.run_in_background(
+      WorkQueue::snapshots, [buffer, element_count] { buffer->map_pages(element_count); },
+      [this, buffer] { buffer_ = std::move(*buffer); });
 }
 
 void Checkpointer::copy_slice() {

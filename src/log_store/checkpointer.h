@@ -54,6 +54,7 @@ class Checkpointer {
   };
 
   [[nodiscard]] std::shared_ptr<CapturedState> capture_state() const;
+  void start_copy();
   void copy_slice();
   void start_checkpoint_write();
   void start_spare_write();

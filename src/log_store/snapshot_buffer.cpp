@@ -11,25 +11,27 @@ constexpr std::size_t element_prefetch_distance = 16;
 
 }  // namespace
 
+void SnapshotBuffer::map_pages(std::size_t element_count) {
+  const std::size_t capacity = element_count + element_count / growth_divisor;
+  objects_.reserve(capacity);
+  objects_.resize(element_count);
+  objects_.clear();
+  // Blocks have unused positions, but not all objects move.
+  block_bytes_.reserve(2 * capacity * MotionBlock::row_byte_count);
+  block_bytes_.resize(capacity * MotionBlock::row_byte_count);
+  block_bytes_.clear();
+}
+
 bool SnapshotBuffer::copy_slice(const ObjectStore& store) {
   const std::size_t element_count = store.get_element_count();
   const auto begin_index = static_cast<ObjectIndex>(objects_.size());
   const std::size_t end_index = begin_index + slice_element_count;
   if (end_index >= element_count) return true;
-  const std::size_t capacity = element_count + element_count / growth_divisor;
-  if (objects_.empty()) {
-    store.start_change_tracking();
-    objects_.reserve(capacity);
-  }
+  if (objects_.empty()) store.start_change_tracking();
   for (ObjectIndex index = begin_index; index < end_index; ++index)
     prefetch_data_copy(store.get_stale_element(index));
   for (ObjectIndex index = begin_index; index < end_index; ++index)
     objects_.push_back(store.get_stale_element(index));
-  // This only maps the pages that copy_blocks will write.
-  constexpr std::size_t byte_count_per_element =
-      MotionBlock::row_byte_count + MotionBlock::row_byte_count / growth_divisor;
-  block_bytes_.reserve(objects_.capacity() * byte_count_per_element);
-  block_bytes_.resize(end_index * byte_count_per_element);
   return false;
 }
 
@@ -75,7 +77,9 @@ void SnapshotBuffer::copy_changed_elements(const ObjectStore& store,
 }
 
 void SnapshotBuffer::copy_blocks(std::span<const MotionBlock> blocks) {
-  block_bytes_.clear();
+  std::size_t byte_count = 0;
+  for (const MotionBlock& block : blocks) byte_count += block.bytes.size();
+  block_bytes_.reserve(byte_count);
   headers_.reserve(blocks.size());
   for (std::size_t number = 0; number < blocks.size(); ++number) {
     const MotionBlock& upcoming =

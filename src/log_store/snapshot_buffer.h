@@ -5,12 +5,15 @@
 
 namespace nimbara {
 
-// The slices pay for the page faults and for the reference counts of Object::data. The last call
+// The slices pay for the reference counts of Object::data. The last call
 // copies only the elements that have changed meanwhile, and the columns of the motion blocks.
 class SnapshotBuffer {
  public:
   static constexpr std::size_t slice_element_count = 2'048;
 
+  // Takes the page faults of a copy of `element_count` elements. It is optional, and any thread may
+  // call it before the first slice.
+  void map_pages(std::size_t element_count);
   // Copies the next slice. Returns true once the rest is no longer than that. A store can serve
   // only one buffer at a time, until its finish_copy.
   [[nodiscard]] bool copy_slice(const ObjectStore& store);
