@@ -28,10 +28,11 @@ void SessionEvents::prepare_round(const Object& character, const Object& viewpoi
 void SessionEvents::write_events(const Object& character, const Object& viewpoint,
                                  bool is_target_offline, proto::Frame& frame) {
   const RootCopy copy = make_root_copy(character);
-  delivery_.write_events({copy, viewpoint.id == character.id ? copy : make_root_copy(viewpoint),
-                          context_.feeds.world.has_controller_sections(character),
-                          shards_.get_shards(), shards_.has_former_shards(), is_target_offline},
-                         frame);
+  delivery_.write_events(
+      {copy, viewpoint.id == character.id ? copy : make_root_copy(viewpoint),
+       context_.feeds.world.has_controller_sections(character), shards_.get_shards(),
+       shards_.has_former_shards(), is_target_offline, &context_.feeds.links.get_layout()},
+      frame);
 }
 
 RootCopy SessionEvents::make_root_copy(const Object& root) const {

@@ -219,7 +219,8 @@ void EventDelivery::observe_listener(const Listener& listener) {
     memberships_.resume_after(claim->first);
   }
   memberships_.observe_character(listener.character);
-  const std::optional<Tick> seen_tick = positions_.observe_viewpoint(listener.viewpoint);
+  const std::optional<Tick> seen_tick =
+      positions_.observe_viewpoint(listener.viewpoint, listener.layout);
   if (!seen_tick_) seen_tick_ = seen_tick;
 }
 

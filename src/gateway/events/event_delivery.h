@@ -23,6 +23,8 @@ struct Listener {
   std::span<const ShardId> shards;      // From EventShards.
   bool has_former_shards = false;       // `shards` has one that the viewpoint has left.
   bool is_target_offline = false;       // So the viewpoint is the spectator's own character.
+  // With it, a skipped part of the route needs a search only near a border.
+  const proto::WorldDefinition* layout = nullptr;
 };
 
 // It queues nothing: a client that can't take events now reads them from the store later.

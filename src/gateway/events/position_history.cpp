@@ -31,9 +31,10 @@ void PositionHistory::start_round(Instant now, Duration slot_duration) {
   round_time_ = now;
 }
 
-std::optional<Tick> PositionHistory::observe_viewpoint(const RootCopy& viewpoint) {
+std::optional<Tick> PositionHistory::observe_viewpoint(const RootCopy& viewpoint,
+                                                       const proto::WorldDefinition* layout) {
   awaited_range_.reset();
-  return path_.add_pose(viewpoint, round_time_, slot_duration_);
+  return path_.add_pose(viewpoint, layout, round_time_, slot_duration_);
 }
 
 // A client can delay an event, by not reading or by resuming from an old position, and move in the

@@ -13,8 +13,9 @@ class PositionHistory {
 
   // Call it in every round, also if the client gets no frame.
   void start_round(Instant now, Duration slot_duration);
-  // Returns the tick after which the session has missed poses of `viewpoint`, if it has.
-  [[nodiscard]] std::optional<Tick> observe_viewpoint(const RootCopy& viewpoint);
+  // As ViewpointPath::add_pose.
+  [[nodiscard]] std::optional<Tick> observe_viewpoint(const RootCopy& viewpoint,
+                                                      const proto::WorldDefinition* layout);
 
   // `entry` is an area event, and `viewpoint` is the argument of the latest observe_viewpoint.
   [[nodiscard]] AudienceRelation find_relation(const EventWindow::Entry& entry,

@@ -4,7 +4,9 @@
 #include <limits>
 
 #include "core/planted_bugs.h"
+#include "game/transaction/constants.h"
 #include "protocol/codec/conversions.h"
+#include "protocol/codec/districts.h"
 
 namespace nimbara::gateway {
 namespace {
@@ -14,10 +16,12 @@ constexpr Duration max_pose_interval = 1s;
 // A backlog or a reset of a late feed applies many steps between two frames.
 constexpr Duration max_feed_lag = 250ms;
 constexpr std::uint64_t max_tick_increase = 4;
+constexpr double speed_tolerance = 1.25;  // For the rounding of velocities.
 
 }  // namespace
 
-std::optional<Tick> ViewpointPath::add_pose(const RootCopy& viewpoint, Instant now,
+std::optional<Tick> ViewpointPath::add_pose(const RootCopy& viewpoint,
+                                            const proto::WorldDefinition* layout, Instant now,
                                             Duration slot_duration) {
   const Object& object = viewpoint.object;
   const FeedPoint& point = viewpoint.confirmed_point;
@@ -34,16 +38,39 @@ std::optional<Tick> ViewpointPath::add_pose(const RootCopy& viewpoint, Instant n
       (has_skipped_teleport && !is_bug_planted("path_omits_teleport"))) {
     coarse_track_.samples.clear();
     exact_track_.samples.clear();
-    if (object.id == id_ && object.tick != tick_) seen_tick = tick_;
+    if (object.id == id_ && object.tick != tick_ &&
+        (has_skipped_teleport || layout == nullptr ||
+         may_have_neared_district(object, *layout, slot_duration))) {
+      seen_tick = tick_;
+    }
   }
   pose_time_ = now;
   id_ = object.id;
   tick_ = object.tick;
+  position_ = object.pose.position;
   continuity_id_ = viewpoint.continuity_id;
   teleport_count_ = viewpoint.teleport_count;
   coarse_track_.add_sample(object.pose, now);
   exact_track_.add_sample(object.pose, now);
   return seen_tick;
+}
+
+// Each step raises the tick and keeps the speed limit, so each skipped pose is within `reach` of
+// the previous pose or of the present one.
+bool ViewpointPath::may_have_neared_district(const Object& viewpoint,
+                                             const proto::WorldDefinition& layout,
+                                             Duration slot_duration) const {
+  const auto step_count = static_cast<double>(to_number(viewpoint.tick) - to_number(tick_));
+  const double reach_m = game::max_driving_speed_mm_per_s / 1'000.0 * speed_tolerance * step_count *
+                         to_seconds(slot_duration);
+  const auto reach = static_cast<std::int64_t>(std::min(reach_m, 1e7) * quanta_per_meter);
+  const auto find_districts = [&](const Vector3& position, std::int64_t margin) {
+    return find_nearby_districts(layout, {position.x, position.y, position.x, position.y},
+                                 district_margin + margin);
+  };
+  const std::vector<ShardId> known_shards = find_districts(position_, 0);
+  return find_districts(position_, reach) != known_shards ||
+         !std::ranges::includes(known_shards, find_districts(viewpoint.pose.position, reach));
 }
 
 AudienceRelation ViewpointPath::get_relation(const proto::Event::Area& area,

@@ -12,8 +12,10 @@ namespace nimbara::gateway {
 
 class ViewpointPath {
  public:
-  // Returns the previous call's tick if the path lacks poses after it.
-  std::optional<Tick> add_pose(const RootCopy& viewpoint, Instant now, Duration slot_duration);
+  // Returns the previous call's tick if the path lacks poses after it, unless those can't be near
+  // a district of `layout` that the previous pose was not near. `layout` may be null.
+  std::optional<Tick> add_pose(const RootCopy& viewpoint, const proto::WorldDefinition* layout,
+                               Instant now, Duration slot_duration);
   // Returns `inside` or `outside` if the viewpoint has been there from `start_time` on, and
   // otherwise `unknown`.
   [[nodiscard]] AudienceRelation get_relation(const proto::Event::Area& area,
@@ -36,12 +38,18 @@ class ViewpointPath {
     std::deque<Sample> samples{};
   };
 
+  // For a gap with at most one teleport.
+  [[nodiscard]] bool may_have_neared_district(const Object& viewpoint,
+                                              const proto::WorldDefinition& layout,
+                                              Duration slot_duration) const;
+
   Track coarse_track_{quanta_per_meter, event_retention};
   Track exact_track_{0, 1s};  // Spares a trail to a viewpoint that only moves near an edge.
   // The state at the latest add_pose.
   Instant pose_time_;
   ObjectId id_{};
   Tick tick_{};
+  Vector3 position_;
   std::uint64_t continuity_id_ = 0;
   std::uint32_t teleport_count_ = 0;
   bool is_feed_late_ = false;
