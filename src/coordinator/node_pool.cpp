@@ -50,7 +50,9 @@ std::int64_t NodePool::District::get_node_count() const {
 }
 
 std::int64_t NodePool::District::get_surplus() const {
-  return get_node_count() - get_required_node_count(report.load(), receiver_utilization);
+  const std::int64_t surplus =
+      get_node_count() - get_required_node_count(report.load(), receiver_utilization);
+  return takes_surplus || surplus < 0 ? surplus : INT32_MAX;
 }
 
 NodePool::NodePool(std::size_t shard_count, std::uint64_t first_nonce, Instant now)

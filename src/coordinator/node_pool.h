@@ -19,6 +19,8 @@ class NodePool {
  public:
   // Moved nodes get nonces that count up from the random `first_nonce`.
   NodePool(std::size_t shard_count, std::uint64_t first_nonce, Instant now);
+  // Shard 0 has no district, so it gets only the nodes that its load requires.
+  void limit_directory_nodes() { districts_.front().takes_surplus = false; }
 
   // Returns the moves that the reporting district should start.
   [[nodiscard]] proto::NodeMoves handle_report(ShardId shard, const proto::DistrictReport& report,
@@ -45,6 +47,7 @@ class NodePool {
     std::vector<Instant> move_times;
     std::optional<Instant> shortage_start_time;
     std::optional<Instant> excess_start_time;
+    bool takes_surplus = true;
 
     [[nodiscard]] std::int64_t get_node_count() const;
     [[nodiscard]] std::int64_t get_surplus() const;

@@ -1,7 +1,7 @@
 // The work that reaches a leader rises neither when it is slow, nor with the rest of the city.
 #include "operations/launcher/world_division.h"
 #include "protocol/codec/conversions.h"
-#include "protocol/codec/districts.h"
+#include "protocol/codec/directory_area.h"
 #include "tests/simulator/leader_census.h"
 #include "tests/simulator/scripted_city.h"
 
@@ -90,7 +90,13 @@ class WorkCity {
           make_pose(get_coordinate(0.754'877'666), get_coordinate(0.569'840'291)), 1'000));
     }
     proto::CreateWorld world = builder.get_world();
-    define_districts(*world.mutable_definition(), shape.shard_count);
+    proto::WorldDefinition& definition = *world.mutable_definition();
+    // Shard 0 has a district in every shape, so that the leaders compare.
+    if (shape.shard_count >= min_shard_count_without_directory_district) {
+      define_districts(definition, shape.shard_count + 1);
+      definition.mutable_districts()->DeleteSubrange(0, 1);
+    }
+    define_districts(definition, shape.shard_count);
     assign_first_shards(world);
     for (const proto::Object& object : world.objects())
       shards_.push_back(find_district(world.definition(), from_proto(object.pose()).position));

@@ -10,7 +10,7 @@
 #include "objects/group_extent.h"
 #include "objects/rejection.h"
 #include "protocol/codec/conversions.h"
-#include "protocol/codec/districts.h"
+#include "protocol/codec/directory_area.h"
 
 namespace nimbara {
 namespace {
@@ -47,15 +47,12 @@ States make_empty_states(const MergedCity& city, std::size_t shard_count) {
     retired.set_last_session(states[shard].last_session());
     retired.set_last_counter(states[shard].last_counter());
   }
-  definition.clear_districts();
-  if (shard_count > 1) {
-    for (const Rectangle& area :
-         plan_districts(city.store, from_proto(definition.bounds()), shard_count)) {
-      proto::District& district = *definition.add_districts();
-      district.set_shard(definition.districts_size() - 1);
-      *district.mutable_area() = to_proto(area);
-    }
-  }
+  assign_district_areas(
+      shard_count,
+      [&](std::size_t district_count) {
+        return plan_districts(city.store, from_proto(definition.bounds()), district_count);
+      },
+      definition);
   proto::Session& session = *common.add_sessions();
   session.set_id(to_number(genesis_session));
   session.set_is_closed(true);

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "protocol/codec/districts.h"
+#include "protocol/codec/directory_area.h"
 
 namespace nimbara::shard {
 namespace {
@@ -36,6 +36,8 @@ PoolAgent::PoolAgent(Environment& environment, const Authority& authority, PeerT
       attach_deadline_(environment.get_time() + attach_delay) {
   if (shard_count_ > 1 && own_shard_ == directory_shard) {
     pool_.emplace(shard_count_, environment.draw_random_number(), environment.get_time());
+    if (is_directory_without_district(*authority.get_metadata().definition))
+      pool_->limit_directory_nodes();
   }
 }
 

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "authority/reshard/resharding.h"
-#include "protocol/codec/districts.h"
+#include "protocol/codec/directory_area.h"
 
 namespace nimbara::backup {
 namespace {
@@ -45,6 +45,11 @@ std::vector<std::string> describe_districts(const history::CityState& city) {
     const proto::WorldDefinition& definition = *shard.authority.get_metadata().definition;
     const Rectangle area = get_own_area(definition);
     const proto::Rectangle& bounds = definition.bounds();
+    if (descriptions.empty() && is_directory_without_district(definition)) {
+      descriptions.push_back(fmt::format("{} objects, without a district",
+                                         shard.authority.get_store().get_object_count()));
+      continue;
+    }
     descriptions.push_back(fmt::format("{} objects, from [{:.0f}, {:.0f}] to [{:.0f}, {:.0f}]",
                                        shard.authority.get_store().get_object_count(),
                                        to_meters(std::max(area.min_x, bounds.min_x())),

@@ -8,18 +8,14 @@
 
 #include "core/containers.h"
 #include "protocol/codec/conversions.h"
-#include "protocol/codec/districts.h"
+#include "protocol/codec/directory_area.h"
 #include "protocol/codec/partition_map.h"
 
 namespace nimbara {
 namespace {
 
-void split_area(const Rectangle& area, std::int64_t district_count,
-                proto::WorldDefinition& definition) {
-  if (district_count == 1) {
-    *definition.add_districts()->mutable_area() = to_proto(area);
-    return;
-  }
+void split_area(const Rectangle& area, std::int64_t district_count, std::vector<Rectangle>& areas) {
+  if (district_count == 1) return areas.push_back(area);
   const std::int64_t width = std::int64_t{area.max_x} - area.min_x;
   const std::int64_t height = std::int64_t{area.max_y} - area.min_y;
   const std::int64_t lower_count = district_count / 2;
@@ -32,15 +28,8 @@ void split_area(const Rectangle& area, std::int64_t district_count,
     lower.max_y = upper.min_y =
         static_cast<std::int32_t>(area.min_y + height * lower_count / district_count);
   }
-  split_area(lower, lower_count, definition);
-  split_area(upper, district_count - lower_count, definition);
-}
-
-void extend_outer_edges(proto::Rectangle& area, const proto::Rectangle& bounds) {
-  if (area.min_x() <= bounds.min_x()) area.set_min_x(whole_area.min_x);
-  if (area.min_y() <= bounds.min_y()) area.set_min_y(whole_area.min_y);
-  if (area.max_x() >= bounds.max_x()) area.set_max_x(whole_area.max_x);
-  if (area.max_y() >= bounds.max_y()) area.set_max_y(whole_area.max_y);
+  split_area(lower, lower_count, areas);
+  split_area(upper, district_count - lower_count, areas);
 }
 
 // The edges of the areas form a grid. The areas tile if each grid cell is in exactly one.
@@ -112,17 +101,23 @@ std::vector<ShardId> find_first_shards(const proto::CreateWorld& world,
 }  // namespace
 
 void define_districts(proto::WorldDefinition& definition, std::size_t shard_count) {
+  const auto split_bounds = [&](std::size_t district_count) {
+    std::vector<Rectangle> areas;
+    split_area(from_proto(definition.bounds()), static_cast<std::int64_t>(district_count), areas);
+    return areas;
+  };
   if (definition.districts().empty()) {
-    split_area(from_proto(definition.bounds()), static_cast<std::int64_t>(shard_count), definition);
+    assign_district_areas(shard_count, split_bounds, definition);
   } else if (get_shard_count(definition) != shard_count) {
     throw std::runtime_error(fmt::format("the world has {} districts, but shard_count is {}",
                                          definition.districts_size(), shard_count));
   }
   if (shard_count == 1) return definition.clear_districts();
+  const bool is_extended = is_directory_without_district(definition);
   std::uint32_t shard = 0;
   for (proto::District& district : *definition.mutable_districts()) {
     district.set_shard(shard++);
-    extend_outer_edges(*district.mutable_area(), definition.bounds());
+    if (!is_extended) extend_outer_edges(*district.mutable_area(), definition.bounds(), whole_area);
   }
   check_tiling(definition);
 }

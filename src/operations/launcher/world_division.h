@@ -10,8 +10,8 @@ namespace nimbara {
 
 // Gives `definition` one district per shard, or none for one shard. Districts that it has already
 // keep their areas, whose edges on or outside the bounds are extended to the end of the coordinate
-// range; otherwise the bounds are split into equal areas, as a k-d tree. Throws std::runtime_error
-// if the given areas are not `shard_count` rectangles that tile the city.
+// range; otherwise assign_district_areas gets equal areas, from a k-d tree. Throws
+// std::runtime_error if the given areas are not `shard_count` rectangles that tile the city.
 void define_districts(proto::WorldDefinition& definition, std::size_t shard_count);
 
 // Rewrites the shard in each id, holder and link of `world`, whose districts are defined, to the

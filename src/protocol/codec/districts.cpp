@@ -44,10 +44,11 @@ std::optional<Pose> find_console_pose(const proto::WorldDefinition& definition,
       !parsed->account.starts_with(console_account_prefix)) {
     return std::nullopt;
   }
-  const Rectangle area = intersect_rectangles(get_district_area(definition, directory_shard),
-                                              from_proto(definition.bounds()));
-  // The first district has this corner with any shard count, so a restore does not change the pose.
-  return Pose{.position = {area.min_x, area.min_y}};
+  // The corner of the bounds, unless the area of directory_shard ends before it.
+  const proto::Rectangle& bounds = definition.bounds();
+  const Rectangle area = get_district_area(definition, directory_shard);
+  return Pose{.position = {std::clamp(bounds.min_x(), area.min_x, area.max_x - 1),
+                           std::max(bounds.min_y(), area.min_y)}};
 }
 
 std::vector<ShardId> find_nearby_districts(const proto::WorldDefinition& definition,

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "operations/launcher/city_status.h"
+#include "protocol/codec/accounts.h"
 #include "protocol/codec/conversions.h"
 #include "protocol/codec/districts.h"
 #include "protocol/codec/partition_map.h"
@@ -29,7 +30,7 @@ void add_district(proto::WorldDefinition& definition, double min_x_m, double max
 }
 
 TEST(WorldDivisionTest, SplitsBoundsIntoEqualAreas) {
-  for (const std::size_t shard_count : {2, 3, 4, 10}) {
+  for (const std::size_t shard_count : {2, 3, 4, 5, 6, 11}) {
     proto::WorldDefinition definition = make_world_definition(1000);
     define_districts(definition, shard_count);
     std::vector<int> point_counts(shard_count);
@@ -38,7 +39,19 @@ TEST(WorldDivisionTest, SplitsBoundsIntoEqualAreas) {
         ++point_counts[to_number(find_district(definition, {to_quanta(x_m), to_quanta(y_m)}))];
       }
     }
-    for (const int count : point_counts) EXPECT_NEAR(count * shard_count / 250'000.0, 1, 0.02);
+    if (shard_count >= 6) {
+      EXPECT_EQ(point_counts.front(), 0);
+      point_counts.erase(point_counts.begin());
+    }
+    for (const int count : point_counts)
+      EXPECT_NEAR(count * point_counts.size() / 250'000.0, 1, 0.02);
+    const std::string console_key = make_account_key("console:a");
+    EXPECT_EQ(
+        find_district(definition, find_console_pose(definition, console_key).value().position),
+        directory_shard);
+    const std::string bytes = definition.SerializeAsString();
+    define_districts(definition, shard_count);
+    EXPECT_EQ(definition.SerializeAsString(), bytes);
   }
 }
 

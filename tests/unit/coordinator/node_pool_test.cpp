@@ -72,6 +72,19 @@ TEST_F(NodePoolTest, SpreadsAThousandNodesEvenlyAndLeavesThemThere) {
   EXPECT_EQ(move_count, 0);
 }
 
+TEST_F(NodePoolTest, GivesAShardWithoutADistrictOnlyTheNodesThatItsLoadRequires) {
+  pool.limit_directory_nodes();
+  run_for(500ms);
+  start_nodes(32);
+  run_for(60s);
+  EXPECT_THAT(node_counts, ElementsAre(2, 10, 10, 10));
+  EXPECT_EQ(move_count, 0);
+
+  loads[0] = 2;
+  run_for(60s);
+  EXPECT_EQ(node_counts[0], 5U);
+}
+
 TEST_F(NodePoolTest, WaitsForTheFirstReportsAndRepeatsAPlacement) {
   EXPECT_EQ(pool.place_node(1, now), std::nullopt);
   now += 1s;
