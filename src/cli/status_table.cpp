@@ -59,15 +59,23 @@ std::string format_nodes(const proto::Status& status) {
   return format_rows(rows);
 }
 
+std::string format_instances(const proto::PartitionMap::Partition& partition) {
+  const std::uint32_t first = partition.first_instance();
+  if (!partition.has_last_instance()) return first == 0 ? "all" : fmt::format("from {}", first);
+  return first == partition.last_instance()
+             ? to_string(first)
+             : fmt::format("{} to {}", first, partition.last_instance());
+}
+
 std::string format_partitions(const proto::Status& status) {
-  std::vector<Row> rows{
-      {"PARTITION", "SESSION", "X (m)", "Y (m)", "ROOTS", "PLAYERS", "STEP COST", "CLOCK"}};
+  std::vector<Row> rows{{"PARTITION", "SESSION", "X (m)", "Y (m)", "INSTANCES", "ROOTS", "PLAYERS",
+                         "STEP COST", "CLOCK"}};
   for (const auto& entry : status.partitions()) {
     const proto::Rectangle& area = entry.partition().area();
     rows.push_back({to_string(entry.partition().id()), to_string(entry.partition().session()),
                     format_range(area.min_x(), area.max_x()),
-                    format_range(area.min_y(), area.max_y()), to_string(entry.root_count()),
-                    to_string(entry.player_count()),
+                    format_range(area.min_y(), area.max_y()), format_instances(entry.partition()),
+                    to_string(entry.root_count()), to_string(entry.player_count()),
                     fmt::format("{:.1f} ms", entry.load().step_cost_us() / 1e3),
                     fmt::format("{:.0f}%", entry.load().clock_rate_permille() / 10.0)});
   }

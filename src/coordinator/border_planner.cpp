@@ -37,8 +37,8 @@ void vacate_borders(Layout& layout, const Rectangle& district,
   };
   for (const SessionId session : isolated_sessions) {
     for (const std::size_t index : layout.collect_leaf_indexes(session)) {
-      const Rectangle area = layout.get_leaves()[index].area;
-      const bool has_inner_part = std::ranges::all_of(axes, [&](Axis axis) {
+      const Rectangle area = layout.get_leaves()[index].region.area;
+      const bool has_inner_part = std::ranges::all_of(spatial_axes, [&](Axis axis) {
         const Interval inner = get_inner_interval(district, axis);
         const Interval interval = get_interval(area, axis);
         return std::max(inner.min, interval.min) < std::min(inner.max, interval.max);
@@ -47,7 +47,7 @@ void vacate_borders(Layout& layout, const Rectangle& district,
         vacate_leaf(index);
         continue;
       }
-      for (const Axis axis : axes) {
+      for (const Axis axis : spatial_axes) {
         const Interval inner = get_inner_interval(district, axis);
         if (get_interval(area, axis).min < inner.min)
           vacate_leaf(layout.split_leaf(index, {axis, inner.min}, Side::upper));

@@ -328,7 +328,7 @@ Layout Coordinator::make_layout(const Roster& roster, Instant now, bool avoids_s
   add_receivers(roster, avoids_slow_links, layout);
   for (int index = 0; index < std::ssize(load_sampler_.get_areas()); ++index) {
     AreaLoad& area_load = load_sampler_.get_areas()[index];
-    Leaf leaf{.area = area_load.area,
+    Leaf leaf{.region = area_load.region,
               .samples = area_load.samples,
               .weight = area_load.weight,
               .player_count = area_load.player_count};
@@ -373,7 +373,7 @@ void Coordinator::set_step_cost(const proto::PartitionLoad& load, Leaf& leaf) co
   leaf.has_script_cost = costliest != nullptr;
   if (costliest != nullptr && costliest->has_pose &&
       load.costliest_group_cost_us() > load.step_cost_us() / 2) {
-    leaf.dominant_group_position = store.get_anchor(*costliest).pose.position;
+    leaf.dominant_group_pose = store.get_anchor(*costliest).pose;
   }
 }
 
@@ -389,10 +389,11 @@ void Coordinator::handle_map_change(Instant now) {
   HashMap<PartitionId, PartitionAge> ages;
   for (const auto& partition : map.partitions()) {
     const PartitionId id{partition.id()};
-    const Rectangle area = from_proto(partition.area());
+    const Region region = get_region(partition);
     const auto previous = partition_ages_.find(id);
-    const bool is_unchanged = previous != partition_ages_.end() && previous->second.area == area;
-    ages[id] = is_unchanged ? previous->second : PartitionAge{area, now};
+    const bool is_unchanged =
+        previous != partition_ages_.end() && previous->second.region == region;
+    ages[id] = is_unchanged ? previous->second : PartitionAge{region, now};
   }
   partition_ages_ = std::move(ages);
   restart_sampling();

@@ -53,7 +53,7 @@ class Coordinator {
     bool has_unconfirmed = false;      // A session has not sent this leader a heartbeat yet.
   };
   struct PartitionAge {
-    Rectangle area;
+    Region region;
     Instant change_time;
   };
 

@@ -2,56 +2,66 @@
 
 #include <algorithm>
 #include <map>
-#include <tuple>
 
 namespace nimbara::coordinator {
 
-std::pair<Rectangle, Rectangle> split_rectangle(const Rectangle& area, Cut cut) {
-  Rectangle lower = area;
-  Rectangle upper = area;
-  (cut.axis == Axis::x ? lower.max_x : lower.max_y) = static_cast<std::int32_t>(cut.coordinate);
-  (cut.axis == Axis::x ? upper.min_x : upper.min_y) = static_cast<std::int32_t>(cut.coordinate);
+std::pair<Region, Region> split_region(const Region& region, Cut cut) {
+  Region lower = region;
+  Region upper = region;
+  if (cut.axis == Axis::instance) {
+    lower.instances.last = InstanceId{static_cast<std::uint32_t>(cut.coordinate - 1)};
+    upper.instances.first = InstanceId{static_cast<std::uint32_t>(cut.coordinate)};
+  } else {
+    const auto coordinate = static_cast<std::int32_t>(cut.coordinate);
+    (cut.axis == Axis::x ? lower.area.max_x : lower.area.max_y) = coordinate;
+    (cut.axis == Axis::x ? upper.area.min_x : upper.area.min_y) = coordinate;
+  }
   return {lower, upper};
 }
 
-Rectangle get_bounding_rectangle(const Rectangle& first, const Rectangle& second) {
-  return {std::min(first.min_x, second.min_x), std::min(first.min_y, second.min_y),
-          std::max(first.max_x, second.max_x), std::max(first.max_y, second.max_y)};
+Region get_bounding_region(const Region& first, const Region& second) {
+  return {
+      {std::min(first.area.min_x, second.area.min_x), std::min(first.area.min_y, second.area.min_y),
+       std::max(first.area.max_x, second.area.max_x),
+       std::max(first.area.max_y, second.area.max_y)},
+      {std::min(first.instances.first, second.instances.first),
+       std::max(first.instances.last, second.instances.last)}};
 }
 
 std::vector<std::pair<std::size_t, std::size_t>> find_adjacent_pairs(
-    std::span<const Rectangle> areas) {
+    std::span<const Region> regions) {
+  using Face = std::array<Interval, all_axes.size()>;
   std::vector<std::pair<std::size_t, std::size_t>> pairs;
-  for (const Axis axis : axes) {
-    const auto make_edge = [&](const Rectangle& area, std::int64_t coordinate) {
-      const Interval interval = get_interval(area, get_other_axis(axis));
-      return std::tuple{coordinate, interval.min, interval.max};
+  for (const Axis axis : all_axes) {
+    const auto make_face = [&](const Region& region, std::int64_t Interval::*end) {
+      const std::int64_t coordinate = get_interval(region, axis).*end;
+      Face face;
+      std::ranges::transform(all_axes, face.begin(), [&](Axis other) {
+        return other == axis ? Interval{coordinate, coordinate} : get_interval(region, other);
+      });
+      return face;
     };
-    std::map<std::tuple<std::int64_t, std::int64_t, std::int64_t>, std::size_t>
-        indexes_by_lower_edge;
-    for (std::size_t index = 0; index < areas.size(); ++index) {
-      const Rectangle& area = areas[index];
-      indexes_by_lower_edge[make_edge(area, get_interval(area, axis).min)] = index;
-    }
-    for (std::size_t index = 0; index < areas.size(); ++index) {
-      const Rectangle& area = areas[index];
-      const auto upper = indexes_by_lower_edge.find(make_edge(area, get_interval(area, axis).max));
-      if (upper != indexes_by_lower_edge.end()) pairs.emplace_back(index, upper->second);
+    std::map<Face, std::size_t> indexes_by_lower_face;
+    for (std::size_t index = 0; index < regions.size(); ++index)
+      indexes_by_lower_face[make_face(regions[index], &Interval::min)] = index;
+    for (std::size_t index = 0; index < regions.size(); ++index) {
+      const auto upper = indexes_by_lower_face.find(make_face(regions[index], &Interval::max));
+      if (upper != indexes_by_lower_face.end()) pairs.emplace_back(index, upper->second);
     }
   }
   return pairs;
 }
 
-bool is_kd_tree(std::span<Rectangle> areas) {
-  if (areas.size() <= 1) return true;
-  for (const Axis axis : axes) {
-    std::ranges::sort(areas, {},
-                      [&](const Rectangle& area) { return get_interval(area, axis).min; });
-    std::int64_t covered_max = get_interval(areas.front(), axis).max;
-    for (std::size_t index = 1; index < areas.size(); ++index) {
-      const Interval interval = get_interval(areas[index], axis);
+bool is_kd_tree(std::span<Region> regions) {
+  if (regions.size() <= 1) return true;
+  for (const Axis axis : all_axes) {
+    std::ranges::sort(regions, {},
+                      [&](const Region& region) { return get_interval(region, axis).min; });
+    std::int64_t covered_max = get_interval(regions.front(), axis).max;
+    for (std::size_t index = 1; index < regions.size(); ++index) {
+      const Interval interval = get_interval(regions[index], axis);
       if (interval.min >= covered_max) {
-        return is_kd_tree(areas.first(index)) && is_kd_tree(areas.subspan(index));
+        return is_kd_tree(regions.first(index)) && is_kd_tree(regions.subspan(index));
       }
       covered_max = std::max(covered_max, interval.max);
     }

@@ -2,21 +2,19 @@
 
 #include <algorithm>
 
-#include "protocol/codec/conversions.h"
-
 namespace nimbara::coordinator {
 namespace {
 
-// Returns the part of `parent` in `area`, with a share of its cost in proportion to the weight.
-Leaf make_child(const Leaf& parent, const Rectangle& area, std::span<Sample> samples) {
-  Leaf child{.session = parent.session, .area = area, .samples = samples};
+// Returns the part of `parent` in `region`, with a share of its cost in proportion to the weight.
+Leaf make_child(const Leaf& parent, const Region& region, std::span<Sample> samples) {
+  Leaf child{.session = parent.session, .region = region, .samples = samples};
   for (const Sample& sample : samples) {
     child.weight += sample.weight;
     child.player_count += sample.is_player ? 1 : 0;
   }
-  if (parent.dominant_group_position) {
-    if (area.contains(*parent.dominant_group_position)) {
-      child.dominant_group_position = parent.dominant_group_position;
+  if (parent.dominant_group_pose) {
+    if (region.contains(*parent.dominant_group_pose)) {
+      child.dominant_group_pose = parent.dominant_group_pose;
       child.utilization = parent.utilization;
     }
   } else if (parent.weight > 0) {
@@ -48,9 +46,9 @@ std::size_t Layout::split_leaf(std::size_t index, Cut cut, Side kept_side) {
   const auto upper_begin = std::partition(
       samples.begin(), samples.end(),
       [&](const Sample& sample) { return get_coordinate(sample, cut.axis) < cut.coordinate; });
-  const auto [lower_area, upper_area] = split_rectangle(parent.area, cut);
-  Leaf kept = make_child(parent, lower_area, {samples.begin(), upper_begin});
-  Leaf added = make_child(parent, upper_area, {upper_begin, samples.end()});
+  const auto [lower_region, upper_region] = split_region(parent.region, cut);
+  Leaf kept = make_child(parent, lower_region, {samples.begin(), upper_begin});
+  Leaf added = make_child(parent, upper_region, {upper_begin, samples.end()});
   if (kept_side == Side::upper) std::swap(kept, added);
   kept.id = parent.id;
   replace_leaf(index, kept);
@@ -61,7 +59,7 @@ std::size_t Layout::split_leaf(std::size_t index, Cut cut, Side kept_side) {
 void Layout::merge_leaves(std::size_t kept_index, std::size_t removed_index) {
   const Leaf& removed = leaves_[removed_index];
   Leaf merged = leaves_[kept_index];
-  merged.area = get_bounding_rectangle(merged.area, removed.area);
+  merged.region = get_bounding_region(merged.region, removed.region);
   merged.samples = {};
   merged.weight += removed.weight;
   merged.player_count += removed.player_count;
@@ -79,15 +77,15 @@ std::vector<std::size_t> Layout::collect_leaf_indexes(SessionId session) const {
   return indexes;
 }
 
-std::vector<Rectangle> Layout::collect_areas() const {
-  std::vector<Rectangle> areas;
-  areas.reserve(leaves_.size());
-  for (const Leaf& leaf : leaves_) areas.push_back(leaf.area);
-  return areas;
+std::vector<Region> Layout::collect_regions() const {
+  std::vector<Region> regions;
+  regions.reserve(leaves_.size());
+  for (const Leaf& leaf : leaves_) regions.push_back(leaf.region);
+  return regions;
 }
 
 Interval Layout::get_extent(const Leaf& leaf, Axis axis) const {
-  const Interval area = get_interval(leaf.area, axis);
+  const Interval area = get_interval(leaf.region.area, axis);
   const Interval city = get_interval(city_bounds_, axis);
   const Interval extent{std::max(area.min, city.min), std::min(area.max, city.max)};
   return extent.get_length() > 0 ? extent : area;
@@ -100,7 +98,7 @@ proto::PartitionMap Layout::make_map(const proto::PartitionMap& current_map) con
     proto::PartitionMap::Partition& partition = *map.add_partitions();
     partition.set_id(leaf.id == PartitionId{} ? ++last_id : to_number(leaf.id));
     partition.set_session(to_number(leaf.session));
-    *partition.mutable_area() = to_proto(leaf.area);
+    set_region(leaf.region, partition);
   }
   map.set_version(current_map.version() + 1);
   map.set_last_partition_id(last_id);

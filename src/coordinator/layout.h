@@ -14,14 +14,14 @@ namespace nimbara::coordinator {
 struct Leaf {
   PartitionId id{};  // 0 if the partition is new.
   SessionId session{};
-  Rectangle area;
+  Region region;
   std::span<Sample> samples;  // Owned by the LoadSampler; empty after a merge.
   std::int64_t weight = 0;
   std::size_t player_count = 0;
   double utilization = 0;  // Step cost divided by step duration.
   bool has_script_cost = false;
-  // The position of a group that causes most of the step cost.
-  std::optional<Vector3> dominant_group_position;
+  // The pose of a group that causes most of the step cost.
+  std::optional<Pose> dominant_group_pose;
   bool is_settled = false;  // The handoffs of the last change are done.
 };
 
@@ -57,8 +57,8 @@ class Layout {
   [[nodiscard]] const std::vector<Leaf>& get_leaves() const { return leaves_; }
   [[nodiscard]] const std::map<SessionId, Node>& get_nodes() const { return nodes_; }
   [[nodiscard]] std::vector<std::size_t> collect_leaf_indexes(SessionId session) const;
-  [[nodiscard]] std::vector<Rectangle> collect_areas() const;
-  // Returns the part of the leaf's interval that is inside the city.
+  [[nodiscard]] std::vector<Region> collect_regions() const;
+  // Returns the part of the leaf's interval that is inside the city. Requires a spatial axis.
   [[nodiscard]] Interval get_extent(const Leaf& leaf, Axis axis) const;
   [[nodiscard]] bool has_changed() const { return has_changed_; }
   // Returns the successor of `current_map`, with ids for the new leaves.

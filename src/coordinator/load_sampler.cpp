@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "objects/data_prefetch.h"
-#include "protocol/codec/conversions.h"
 #include "protocol/codec/partition_map.h"
 
 namespace nimbara::coordinator {
@@ -23,11 +22,11 @@ void LoadSampler::restart(const proto::PartitionMap& map, const Rectangle& distr
   areas_.resize(std::max(map.partitions_size(), 1));
   for (AreaLoad& area_load : areas_) {
     area_load.samples.clear();
-    area_load = {.area = whole_area, .samples = std::move(area_load.samples)};
+    area_load = {.region = {whole_area}, .samples = std::move(area_load.samples)};
   }
   area_indexes_.clear();
   for (int index = 0; index < map.partitions_size(); ++index) {
-    areas_[index].area = from_proto(map.partitions(index).area());
+    areas_[index].region = get_region(map.partitions(index));
     area_indexes_[PartitionId{map.partitions(index).id()}] = index;
   }
   anchor_positions_.clear();
@@ -78,22 +77,21 @@ void LoadSampler::add_root(const ObjectStore& store, const Object& root, std::si
   if (!root.has_pose || !district_area_.contains(root.pose.position, pending_handoff_margin))
     return;
 
-  Vector3 position = root.pose.position;
+  Pose pose = root.pose;  // The members of a group are in one instance.
   // Reading the links costs a cache miss, so an NPC inside its owner's area counts where it is.
-  const bool is_outside = owner != nullptr && !owner->area.contains(position);
+  const bool is_outside = owner != nullptr && !owner->region.contains(pose);
   if (is_outside || (root.layers & proto::LAYER_COARSE) != 0) {
-    position = get_anchor_position(store, root);
+    pose.position = get_anchor_position(store, root);
   }
-  AreaLoad& area_load =
-      owner != nullptr && owner->area.contains(position) ? *owner : find_area(position);
-  if (owner == nullptr || !owner->area.contains(position, pending_handoff_margin)) {
+  AreaLoad& area_load = owner != nullptr && owner->region.contains(pose) ? *owner : find_area(pose);
+  if (owner == nullptr || !owner->region.contains(pose, pending_handoff_margin)) {
     ++area_load.pending_handoff_count;
     if (owner != nullptr) ++owner->pending_handoff_count;
   }
 
   const bool is_player = is_online_player(root);
-  area_load.samples.push_back(
-      {position.x, position.y, static_cast<std::uint16_t>(weight), is_player});
+  area_load.samples.push_back({pose.position.x, pose.position.y, pose.instance,
+                               static_cast<std::uint16_t>(weight), is_player});
   area_load.weight += area_load.samples.back().weight;
   area_load.player_count += is_player ? 1 : 0;
 }
@@ -107,9 +105,9 @@ Vector3 LoadSampler::get_anchor_position(const ObjectStore& store, const Object&
   return anchor_positions_[root.id];
 }
 
-AreaLoad& LoadSampler::find_area(Vector3 position) {
+AreaLoad& LoadSampler::find_area(const Pose& pose) {
   const auto area_load = std::ranges::find_if(
-      areas_, [&](const AreaLoad& candidate) { return candidate.area.contains(position); });
+      areas_, [&](const AreaLoad& candidate) { return candidate.region.contains(pose); });
   // Only the maximum coordinate is outside every area.
   return area_load == areas_.end() ? areas_.back() : *area_load;
 }

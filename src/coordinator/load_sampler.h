@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "authority/apply/authority.h"
+#include "coordinator/kd_tree.h"
 #include "objects/element_sample.h"
 #include "protocol/record.pb.h"
 
@@ -18,12 +19,17 @@ inline constexpr std::uint8_t player_weight = 16;
 struct Sample {
   std::int32_t x = 0;
   std::int32_t y = 0;
+  InstanceId instance{};
   std::uint16_t weight = 0;  // Includes the roots that the sample has skipped for it.
   bool is_player = false;
 };
 
+[[nodiscard]] constexpr std::int64_t get_coordinate(const Sample& sample, Axis axis) {
+  return get_coordinate(Pose{sample.instance, {sample.x, sample.y}}, axis);
+}
+
 struct AreaLoad {
-  Rectangle area;
+  Region region;
   std::vector<Sample> samples;  // By position, whoever owns them.
   std::int64_t weight = 0;
   std::size_t player_count = 0;
@@ -46,7 +52,7 @@ class LoadSampler {
  private:
   void add_root(const ObjectStore& store, const Object& root, std::size_t weight);
   [[nodiscard]] Vector3 get_anchor_position(const ObjectStore& store, const Object& root);
-  [[nodiscard]] AreaLoad& find_area(Vector3 position);
+  [[nodiscard]] AreaLoad& find_area(const Pose& pose);
 
   Rectangle district_area_;
   std::vector<AreaLoad> areas_;

@@ -27,13 +27,26 @@ void offload_leaf(Layout& layout, std::size_t index) {
   }
 }
 
-// Shrinks the leaf toward a square of side `min_width` around `position`.
-void isolate_position(Layout& layout, std::size_t index, Vector3 position, std::int64_t min_width) {
-  for (const Axis axis : axes) {
+// Gives away the instances below and above `instance`, if the leaf has roots in them.
+void isolate_instance(Layout& layout, std::size_t index, InstanceId instance) {
+  const Leaf& leaf = layout.get_leaves()[index];
+  // A group that an action has fetched may be in an instance outside the leaf.
+  if (leaf.samples.empty() || !leaf.region.instances.contains(instance)) return;
+  const auto [lowest, highest] = std::ranges::minmax(leaf.samples, {}, &Sample::instance);
+  const std::int64_t coordinate = to_number(instance);
+  if (lowest.instance < instance)
+    offload_leaf(layout, layout.split_leaf(index, {Axis::instance, coordinate}, Side::upper));
+  if (highest.instance > instance)
+    offload_leaf(layout, layout.split_leaf(index, {Axis::instance, coordinate + 1}, Side::lower));
+}
+
+// Shrinks the leaf toward a square of side `min_width` around `pose`, in its instance.
+void isolate_pose(Layout& layout, std::size_t index, const Pose& pose, std::int64_t min_width) {
+  for (const Axis axis : spatial_axes) {
     const Interval extent = layout.get_extent(layout.get_leaves()[index], axis);
     if (extent.get_length() < 2 * min_width) continue;
-    const std::int64_t min = std::clamp(get_coordinate(position, axis) - min_width / 2, extent.min,
-                                        extent.max - min_width);
+    const std::int64_t min =
+        std::clamp(get_coordinate(pose, axis) - min_width / 2, extent.min, extent.max - min_width);
     const std::int64_t max = min + min_width;
     if (min - extent.min >= min_width) {
       offload_leaf(layout, layout.split_leaf(index, {axis, min}, Side::upper));
@@ -42,6 +55,7 @@ void isolate_position(Layout& layout, std::size_t index, Vector3 position, std::
       offload_leaf(layout, layout.split_leaf(index, {axis, max}, Side::lower));
     }
   }
+  isolate_instance(layout, index, pose.instance);
 }
 
 std::optional<Cut> find_cost_cut(const Layout& layout, const Leaf& leaf, std::int64_t min_width) {
@@ -51,6 +65,7 @@ std::optional<Cut> find_cost_cut(const Layout& layout, const Leaf& leaf, std::in
   }
   const std::optional<Cut> cut = find_weight_cut(layout, leaf, 0.5, min_width);
   if (!cut || leaf.samples.size() < 2) return std::nullopt;
+  if (cut->axis == Axis::instance) return cut;
   const Interval extent = layout.get_extent(leaf, cut->axis);
   if (extent.get_length() < 2 * min_width) return std::nullopt;
   return Cut{cut->axis,
@@ -73,8 +88,8 @@ void rebalance_node(Layout& layout, SessionId session, std::int64_t min_width) {
   const Leaf leaf = layout.get_leaves()[costliest_index];
   if (leaf.utilization < overload_utilization || !leaf.is_settled || !can_offload(layout, 0))
     return;
-  if (leaf.dominant_group_position) {
-    isolate_position(layout, costliest_index, *leaf.dominant_group_position, min_width);
+  if (leaf.dominant_group_pose) {
+    isolate_pose(layout, costliest_index, *leaf.dominant_group_pose, min_width);
   } else if (const auto cut = find_cost_cut(layout, leaf, min_width)) {
     offload_leaf(layout, layout.split_leaf(costliest_index, *cut, find_heavier_side(leaf, *cut)));
   }

@@ -50,10 +50,10 @@ void merge_if_allowed(Layout& layout, std::size_t kept_index, std::size_t remove
     if (!can_absorb(layout, leaves[kept_index], leaves[removed_index])) return;
   }
   // Outside a k-d tree, such as in a pinwheel of five rectangles, no pair could merge again.
-  std::vector<Rectangle> areas = layout.collect_areas();
-  areas[kept_index] = get_bounding_rectangle(areas[kept_index], areas[removed_index]);
-  areas.erase(areas.begin() + static_cast<std::ptrdiff_t>(removed_index));
-  if (is_kd_tree(areas)) layout.merge_leaves(kept_index, removed_index);
+  std::vector<Region> regions = layout.collect_regions();
+  regions[kept_index] = get_bounding_region(regions[kept_index], regions[removed_index]);
+  regions.erase(regions.begin() + static_cast<std::ptrdiff_t>(removed_index));
+  if (is_kd_tree(regions)) layout.merge_leaves(kept_index, removed_index);
 }
 
 // A few partitions per node suffice for balance. Each further one costs the handoff of its objects,
@@ -168,7 +168,7 @@ std::vector<Planner::PartitionPair> Planner::update_merge_candidates(const Layou
                                                                      Instant now) {
   std::map<PartitionPair, Instant> start_times;
   std::vector<PartitionPair> candidates;
-  for (const auto& [first_index, second_index] : find_adjacent_pairs(layout.collect_areas())) {
+  for (const auto& [first_index, second_index] : find_adjacent_pairs(layout.collect_regions())) {
     const Leaf& first = layout.get_leaves()[first_index];
     const Leaf& second = layout.get_leaves()[second_index];
     if (first.id == PartitionId{} || second.id == PartitionId{} ||

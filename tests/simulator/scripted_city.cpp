@@ -63,8 +63,7 @@ ScriptedCity::ScriptedCity(std::uint64_t seed, const proto::CreateWorld& world,
     return get_authority().get_metadata().map.partitions_size() ==
            static_cast<int>(options.node_count / list_shards().size());
   });
-  const proto::Rectangle& area =
-      find_partition(get_authority().get_metadata().map, Vector3{})->area();
+  const proto::Rectangle& area = find_partition(get_authority().get_metadata().map, Pose{})->area();
   const auto bound_coordinate = [](std::int32_t value) {
     return value < to_quanta(side_m) ? value : to_quanta(side_m / 2.0);
   };
@@ -120,8 +119,7 @@ void ScriptedCity::place_object(ObjectId object, double east_m, double north_m) 
   teleport_object(object, interior);
   teleport_object(players.back().character, interior);
   wait_until("the handoffs after a teleport", [&] {
-    const PartitionId partition{
-        find_partition(get_authority().get_metadata().map, interior.position)->id()};
+    const PartitionId partition{find_partition(get_authority().get_metadata().map, interior)->id()};
     return get_object(object).partition == partition &&
            get_object(players.back().character).partition == partition;
   });

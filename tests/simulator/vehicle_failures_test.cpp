@@ -77,7 +77,7 @@ class CheckedDrive {
   void drive_to_quadrant(int east_sign, int north_sign, Duration delay) {
     const Vector3 destination = city_.make_border_pose(east_sign * 30, north_sign * 30).position;
     const PartitionId partition{
-        find_partition(city_.get_authority().get_metadata().map, destination)->id()};
+        find_partition(city_.get_authority().get_metadata().map, {.position = destination})->id()};
     const Vector3 offset = destination - city_.get_object(vehicle_).pose.position;
     city_.run_command(city_.players.front(), [&](SimulatedPlayer& driver) {
       driver.send_move(offset);  // Above the speed limit, to which the server clamps it.

@@ -38,7 +38,7 @@ constexpr double radians_per_degree = std::numbers::pi / 180;
 constexpr double weave_reversal_degrees = 20;
 
 std::uint32_t get_owner(const proto::PartitionMap& map, Point point) {
-  const auto* partition = find_partition(map, to_position(point));
+  const auto* partition = find_partition(map, Pose{.position = to_position(point)});
   return partition == nullptr ? 0 : partition->session();
 }
 

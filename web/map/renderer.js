@@ -32,13 +32,15 @@ export class Renderer {
     const { clientWidth, clientHeight } = this.#canvas;
     const project = (area) => this.#camera.projectArea(area, world.bounds);
     this.#drawCity(world, project);
-    for (const { partition } of snapshot.status.partitions) {
+    // The other partitions cover only interiors.
+    const cityPartitions = snapshot.status.partitions.filter(({ partition }) => !partition.first_instance);
+    for (const { partition } of cityPartitions) {
       this.#drawArea(project(partition.area), getSessionColor(partition.session), 0.08, 0.7);
     }
     this.#objects.draw(snapshot, this.#camera, pixelRatio, progress, now);
     this.#context.drawImage(this.#objects.canvas, 0, 0, clientWidth, clientHeight);
     this.#drawHighlights(project, now);
-    for (const partition of snapshot.status.partitions) {
+    for (const partition of cityPartitions) {
       this.#drawLabel(partition, snapshot.status.nodes, project(partition.partition.area));
     }
   }

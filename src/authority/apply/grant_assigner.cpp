@@ -174,8 +174,7 @@ void GrantAssigner::list_genesis_session() {
 }
 
 const GrantAssigner::Partition* GrantAssigner::find_home_partition(ObjectId member) const {
-  return find_partition(metadata_.map,
-                        get_store().get_anchor(get_store().get(member)).pose.position);
+  return find_partition(metadata_.map, get_store().get_anchor(get_store().get(member)).pose);
 }
 
 void GrantAssigner::grant_group(std::span<const ObjectId> members, SessionId session,

@@ -102,7 +102,7 @@ bool FramePublisher::needs_notice(const Round& round) const {
 }
 
 bool FramePublisher::may_lack_near_step(const Round& round) const {
-  const auto& [shard, id, area] = round.stepped_partition;
+  const auto& [shard, id, region] = round.stepped_partition;
   if (!is_established_ || sent_step_count_ >= round.step_number || !is_showing_shard(shard))
     return false;
   const Object* character = lookup_.find_character();
@@ -115,8 +115,7 @@ bool FramePublisher::may_lack_near_step(const Round& round) const {
   }
   const ViewPolicy& policy = context_.definition.get_policy();
   const double radius = std::ldexp(policy.near_radius + policy.near_margin, view_unit_shift);
-  return area.contains(character->pose.position,
-                       static_cast<std::int64_t>(radius) + handoff_margin);
+  return region.contains(character->pose, static_cast<std::int64_t>(radius) + handoff_margin);
 }
 
 bool FramePublisher::needs_round(const Round& round) const {
@@ -128,7 +127,7 @@ bool FramePublisher::needs_round(const Round& round) const {
   if (round.type == Round::Type::early) {
     return is_established_ && !is_served &&
            std::ranges::none_of(round.awaited_partitions, [&](const auto& partition) {
-             return subscription_.may_show_area(partition.shard, partition.area);
+             return subscription_.may_show_region(partition.shard, partition.region);
            });
   }
   if (!is_served || round.new_slot_count == 0 || !round.has_only_awaited_steps) return true;
@@ -271,7 +270,7 @@ void FramePublisher::send_frame(FramePlan plan, const Object& character, FrameSc
   events_.write_events(character, *viewpoint_, spectator_.is_target_offline(), frame);
   const ShardId shard = lookup_.get_shard();
   const std::uint32_t rate = context_.feeds.progress.get_clock_rate_permille(
-      shard, character.pose.position, context_.feeds.world.get_last_partition(character));
+      shard, character.pose, context_.feeds.world.get_last_partition(character));
   if (sent_clock_rate_permille_ == rate && is_sent_view_incomplete_ == frame.is_view_incomplete() &&
       !has_content(frame) && !events_.get_delivery().are_positions_due(now)) {
     return;

@@ -5,6 +5,7 @@
 
 #include "core/geometry.h"
 #include "core/time.h"
+#include "protocol/codec/partition_map.h"
 
 namespace nimbara::gateway {
 
@@ -21,7 +22,7 @@ struct Round {
   struct Partition {
     ShardId shard{};
     PartitionId id{};
-    Rectangle area;
+    Region region;
   };
 
   // The other types serve few sessions, so the next round repeats their changes.

@@ -16,10 +16,10 @@ struct RoundProgress {
     std::map<PartitionId, std::uint32_t> rates_permille;  // Of each partition of `map`.
   };
 
-  // Returns the clock rate of the partition that has a root at `position`. That is
+  // Returns the clock rate of the partition that has a root at `pose`. That is
   // `last_partition`, which has saved its latest change, unless the root is beyond its handoff
   // margin.
-  [[nodiscard]] std::uint32_t get_clock_rate_permille(ShardId shard, Vector3 position,
+  [[nodiscard]] std::uint32_t get_clock_rate_permille(ShardId shard, const Pose& pose,
                                                       PartitionId last_partition) const;
 
   Slot slot{};                   // The highest one seen.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/codec/conversions.h"
 #include "protocol/codec/partition_map.h"
 
 namespace nimbara::gateway {
@@ -71,12 +70,11 @@ std::optional<Round> RoundScheduler::start_partition_round(ShardId shard,
   const Slot slot = std::exchange(partition.unsent_slot, std::nullopt).value_or(Slot{});
   // A successor's older steps coalesce, which bounds the rounds of a takeover.
   if (to_number(slot) + max_due_slot_count < to_number(highest_slot_)) return std::nullopt;
-  return Round{
-      .type = Round::Type::partition,
-      .slot = slot,
-      .omitted_shards = list_omitted_shards(),
-      .stepped_partition = {shard, id, from_proto(find_partition(progress.map, id)->area())},
-      .step_number = partition.step_number};
+  return Round{.type = Round::Type::partition,
+               .slot = slot,
+               .omitted_shards = list_omitted_shards(),
+               .stepped_partition = {shard, id, get_region(*find_partition(progress.map, id))},
+               .step_number = partition.step_number};
 }
 
 void RoundScheduler::record_update(ShardId shard, const proto::FeedUpdate& update, Instant now) {
@@ -165,7 +163,7 @@ Round RoundScheduler::start_early_round(Instant now) {
     for (const proto::PartitionMap::Partition& partition : progress.map.partitions()) {
       if (progress.partitions.at(PartitionId{partition.id()}).is_awaited)
         round.awaited_partitions.push_back(
-            {shard, PartitionId{partition.id()}, from_proto(partition.area())});
+            {shard, PartitionId{partition.id()}, get_region(partition)});
     }
   }
   return round;

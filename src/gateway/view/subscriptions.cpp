@@ -84,9 +84,9 @@ void ViewSubscription::follow_character(const Object& character, ShardId shard,
   if (!group.empty() || !group_topics_.get_topics().empty()) follow_group(group);
 }
 
-bool ViewSubscription::may_show_area(ShardId shard, const Rectangle& area) const {
+bool ViewSubscription::may_show_region(ShardId shard, const Region& region) const {
   const double radius = std::ldexp(policy_.far.exit_radius, view_unit_shift) + add_margin;
-  return !center_ || (area.contains(center_->position, static_cast<std::int64_t>(radius)) &&
+  return !center_ || (region.contains(*center_, static_cast<std::int64_t>(radius)) &&
                       std::ranges::binary_search(shards_, shard));
 }
 

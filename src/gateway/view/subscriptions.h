@@ -7,6 +7,7 @@
 
 #include "gateway/proxy/world_proxy.h"
 #include "gateway/view/view_policy.h"
+#include "protocol/codec/partition_map.h"
 
 namespace nimbara::gateway {
 
@@ -54,7 +55,7 @@ class ViewSubscription {
   // Returns the ascending shards that may have objects of the view, the character's included.
   [[nodiscard]] std::span<const ShardId> get_shards() const { return shards_; }
   // Returns whether the view may have objects that `shard` has in `area`.
-  [[nodiscard]] bool may_show_area(ShardId shard, const Rectangle& area) const;
+  [[nodiscard]] bool may_show_region(ShardId shard, const Region& region) const;
 
  private:
   void replace_cells(const Pose& center);

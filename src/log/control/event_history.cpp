@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/codec/conversions.h"
+#include "protocol/codec/partition_map.h"
 #include "protocol/codec/slow_machine.h"
 
 namespace nimbara::shard {
@@ -38,17 +38,17 @@ Event make_area_event(const std::string& type, const std::string& description,
   return event;
 }
 
-// Returns the partitions of `map` whose area differs from that of the same id in `other_map`.
+// Returns the partitions of `map` whose region differs from that of the same id in `other_map`.
 std::vector<const Partition*> collect_changed_partitions(const proto::PartitionMap& map,
                                                          const proto::PartitionMap& other_map) {
-  HashMap<std::uint32_t, Rectangle> other_areas;
+  HashMap<std::uint32_t, Region> other_regions;
   for (const Partition& other : other_map.partitions()) {
-    other_areas[other.id()] = from_proto(other.area());
+    other_regions[other.id()] = get_region(other);
   }
   std::vector<const Partition*> partitions;
   for (const Partition& partition : map.partitions()) {
-    const auto other = other_areas.find(partition.id());
-    if (other == other_areas.end() || other->second != from_proto(partition.area())) {
+    const auto other = other_regions.find(partition.id());
+    if (other == other_regions.end() || other->second != get_region(partition)) {
       partitions.push_back(&partition);
     }
   }
@@ -69,12 +69,12 @@ std::string describe_partition(const Partition& partition, const NodeNames& name
 std::vector<std::string> describe_contained(const Partition& outer,
                                             const std::vector<const Partition*>& candidates,
                                             const NodeNames& names) {
-  const proto::Rectangle& area = outer.area();
+  const auto [area, instances] = get_region(outer);
   std::vector<std::string> descriptions;
   for (const Partition* candidate : candidates) {
-    const proto::Rectangle& inner = candidate->area();
-    if (inner.min_x() >= area.min_x() && inner.max_x() <= area.max_x() &&
-        inner.min_y() >= area.min_y() && inner.max_y() <= area.max_y()) {
+    const Region inner = get_region(*candidate);
+    if (intersect_rectangles(inner.area, area) == inner.area &&
+        instances.contains(inner.instances.first) && instances.contains(inner.instances.last)) {
       descriptions.push_back(describe_partition(*candidate, names));
     }
   }

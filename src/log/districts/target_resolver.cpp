@@ -336,7 +336,7 @@ proto::TargetParty TargetResolver::describe_party(const Object& root) const {
   party.set_session(to_number(root.session));
   party.set_partition(to_number(root.partition));
   party.set_is_mapped(find_partition(metadata.map, root.partition) != nullptr);
-  if (const auto* home = find_partition(metadata.map, anchor.pose.position)) {
+  if (const auto* home = find_partition(metadata.map, anchor.pose)) {
     party.set_home_partition(home->id());
   }
   if (root.has_pose) *party.mutable_pose() = to_proto(root.pose);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "log/feed/feed_topics.h"
+#include "protocol/codec/partition_map.h"
 
 namespace nimbara::shard {
 
@@ -14,7 +15,7 @@ class PartitionInterest {
 
  private:
   struct Partition {
-    Rectangle area;
+    Region region;
     int cell_count = 0;
   };
 

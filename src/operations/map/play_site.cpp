@@ -41,6 +41,7 @@ std::string find_owner(const proto::Status& status, const HttpRequest& request) 
 HttpResponse describe_ownership(const proto::Status& status, const std::string& owner) {
   nlohmann::json partitions = nlohmann::json::array();
   for (const proto::Status::Partition& entry : status.partitions()) {
+    if (entry.partition().first_instance() != 0) continue;  // It covers no part of the city.
     const proto::Rectangle& area = entry.partition().area();
     partitions.push_back({{"node", find_node_name(status, entry.partition().session())},
                           {"area",

@@ -6,6 +6,20 @@
 
 namespace nimbara {
 
+Region get_region(const proto::PartitionMap::Partition& partition) {
+  Region region{from_proto(partition.area()), {.first = InstanceId{partition.first_instance()}}};
+  if (partition.has_last_instance()) region.instances.last = InstanceId{partition.last_instance()};
+  return region;
+}
+
+void set_region(const Region& region, proto::PartitionMap::Partition& partition) {
+  *partition.mutable_area() = to_proto(region.area);
+  partition.set_first_instance(to_number(region.instances.first));
+  partition.clear_last_instance();
+  if (region.instances.last != InstanceRange{}.last)
+    partition.set_last_instance(to_number(region.instances.last));
+}
+
 bool is_in_tile(const proto::Rectangle& area, Vector3 position) {
   position.x = std::min(position.x, whole_area.max_x - 1);
   position.y = std::min(position.y, whole_area.max_y - 1);
@@ -26,9 +40,12 @@ const proto::PartitionMap::Partition* find_partition(const proto::PartitionMap& 
 }
 
 const proto::PartitionMap::Partition* find_partition(const proto::PartitionMap& map,
-                                                     Vector3 position) {
+                                                     const Pose& pose) {
   for (const auto& partition : map.partitions()) {
-    if (is_in_tile(partition.area(), position)) return &partition;
+    if (is_in_tile(partition.area(), pose.position) &&
+        get_region(partition).instances.contains(pose.instance)) {
+      return &partition;
+    }
   }
   return nullptr;
 }

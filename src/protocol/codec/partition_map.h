@@ -17,16 +17,42 @@ inline constexpr Rectangle whole_area{
 // border causes no handoffs.
 inline constexpr std::int64_t handoff_margin = 16 * quanta_per_meter;
 
+// Includes both ends.
+struct InstanceRange {
+  InstanceId first{};
+  InstanceId last{std::numeric_limits<std::uint32_t>::max()};
+
+  [[nodiscard]] constexpr bool contains(InstanceId instance) const {
+    return first <= instance && instance <= last;
+  }
+  bool operator==(const InstanceRange&) const = default;
+};
+
+// The space that a partition covers: one area in each of some instances.
+struct Region {
+  Rectangle area;
+  InstanceRange instances;
+
+  // `margin` enlarges only the area.
+  [[nodiscard]] constexpr bool contains(const Pose& pose, std::int64_t margin = 0) const {
+    return area.contains(pose.position, margin) && instances.contains(pose.instance);
+  }
+  bool operator==(const Region&) const = default;
+};
+
+[[nodiscard]] Region get_region(const proto::PartitionMap::Partition& partition);
+void set_region(const Region& region, proto::PartitionMap::Partition& partition);
+
 // For an area that tiles whole_area with others, so that every position is in exactly one.
 [[nodiscard]] bool is_in_tile(const proto::Rectangle& area, Vector3 position);
 
 // The minimum of the result exceeds its maximum on an axis on which the two are disjoint.
 [[nodiscard]] Rectangle intersect_rectangles(const Rectangle& first, const Rectangle& second);
 
-// Both return nullptr if no partition matches; by position, only for an empty map.
+// Both return nullptr if no partition matches; by pose, only for an empty map.
 [[nodiscard]] const proto::PartitionMap::Partition* find_partition(const proto::PartitionMap& map,
                                                                    PartitionId id);
 [[nodiscard]] const proto::PartitionMap::Partition* find_partition(const proto::PartitionMap& map,
-                                                                   Vector3 position);
+                                                                   const Pose& pose);
 
 }  // namespace nimbara

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "objects/group_extent.h"
-#include "protocol/codec/conversions.h"
 #include "protocol/codec/partition_map.h"
 
 namespace nimbara::simulation {
@@ -46,11 +45,11 @@ HandoffPlanner::HandoffPlanner(SessionContext& context, PartitionId partition,
 
 void HandoffPlanner::update_area() {
   const proto::PartitionMap::Partition* partition = find_partition(context_.map, partition_);
-  const Rectangle area = partition != nullptr ? from_proto(partition->area()) : Rectangle{};
+  const Region region = partition != nullptr ? get_region(*partition) : Region{};
   is_in_map_ = partition != nullptr;
-  if (area == area_) return;
-  area_ = area;
-  district_area_ = intersect_rectangles(area, own_area_);
+  if (region == region_) return;
+  region_ = region;
+  district_region_ = {intersect_rectangles(region.area, own_area_), region.instances};
   for (const Object& object : store_.get_elements()) {
     if (object.id != ObjectId{} && object.is_root()) check_position(object);
   }
@@ -234,7 +233,7 @@ std::optional<PlannedHandoff> HandoffPlanner::plan_departure(const Object& root)
   const ShardId district = find_district(context_.definition, anchor.pose.position);
   if (anchor.has_pose && district != ShardId{context_.definition.shard()}) {
     handoff.destination_shard = district;
-  } else if (const auto* destination = find_partition(context_.map, anchor.pose.position)) {
+  } else if (const auto* destination = find_partition(context_.map, anchor.pose)) {
     handoff.destination = PartitionId{destination->id()};
   }
   return handoff;

@@ -62,8 +62,8 @@ class HandoffPlanner {
 
   [[nodiscard]] bool is_in_area(const Object& root) const {
     if (!own_area_.contains(root.pose.position) && is_obstacle(root)) return false;
-    return is_in_map_ && (district_area_.contains(root.pose.position, handoff_margin) ||
-                          (!root.has_pose && area_.contains(root.pose.position, handoff_margin)));
+    return is_in_map_ && (district_region_.contains(root.pose, handoff_margin) ||
+                          (!root.has_pose && region_.contains(root.pose, handoff_margin)));
   }
   [[nodiscard]] std::vector<PlannedHandoff> plan_departures(std::size_t max_cost);
   // Returns nothing if the group's anchor is in the area, and destination 0 if the map is empty.
@@ -80,9 +80,9 @@ class HandoffPlanner {
   const ObjectStore& store_ = writer_.get_store();
   InputProcessor& inputs_;
   const ScriptSystem& scripts_;
-  Rectangle area_;
+  Region region_;
   Rectangle own_area_ = get_own_area(context_.definition);  // The whole district.
-  Rectangle district_area_;  // The part of area_ that is in this shard's district.
+  Region district_region_;  // The part of region_ that is in this shard's district.
   bool is_in_map_ = false;
   // Since the latest step.
   std::size_t departure_cost_ = 0;

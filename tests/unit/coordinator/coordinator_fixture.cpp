@@ -1,5 +1,7 @@
 #include "tests/unit/coordinator/coordinator_fixture.h"
 
+#include <boost/multiprecision/cpp_int.hpp>
+
 #include "protocol/codec/conversions.h"
 #include "protocol/codec/partition_map.h"
 
@@ -17,8 +19,8 @@ void add_fence(const Object& object, proto::Fence& fence) {
 }  // namespace
 
 void CoordinatorTest::add_eastern_district() {
-  const auto [west, east] = split_rectangle(whole_area, {Axis::x, to_quanta(4'000)});
-  for (const Rectangle& area : {west, east}) {
+  const auto [west, east] = split_region({whole_area}, {Axis::x, to_quanta(4'000)});
+  for (const Rectangle& area : {west.area, east.area}) {
     proto::District& district = *world_.mutable_definition()->add_districts();
     district.set_shard(world_.definition().districts_size() - 1);
     *district.mutable_area() = to_proto(area);
@@ -135,7 +137,7 @@ std::size_t CoordinatorTest::get_max_player_count() const {
   std::size_t max_count = 0;
   for (const Object& object : authority.get_store().get_elements()) {
     if (!is_online_player(object)) continue;
-    const PartitionId id{find_partition(get_map(), object.pose.position)->id()};
+    const PartitionId id{find_partition(get_map(), object.pose)->id()};
     max_count = std::max(max_count, ++counts[id]);
   }
   return max_count;
@@ -187,10 +189,9 @@ void CoordinatorTest::hand_off_groups() {
   std::map<SessionId, proto::SessionRecord> records;
   for (const Object& object : store.get_elements()) {
     const auto* partition = find_partition(get_map(), object.partition);
-    const auto* home = find_partition(get_map(), object.pose.position);
+    const auto* home = find_partition(get_map(), object.pose);
     if (!nodes.contains(object.session) || home == nullptr ||
-        (partition != nullptr &&
-         from_proto(partition->area()).contains(object.pose.position, handoff_margin)) ||
+        (partition != nullptr && get_region(*partition).contains(object.pose, handoff_margin)) ||
         store.get_anchor(object).id != object.id) {
       continue;
     }
@@ -208,26 +209,29 @@ void CoordinatorTest::hand_off_groups() {
   }
 }
 
-// The areas of a map that is not empty tile the whole coordinate range as a k-d tree.
+// The regions of a map that is not empty tile the whole range of each axis as a k-d tree.
 void CoordinatorTest::check_map() const {
-  std::vector<Rectangle> areas;
-  const auto get_size = [](const Rectangle& area) {
-    return static_cast<std::uint64_t>(get_interval(area, Axis::x).get_length()) *
-           static_cast<std::uint64_t>(get_interval(area, Axis::y).get_length());
+  std::vector<Region> regions;
+  const auto get_volume = [](const Region& region) {
+    boost::multiprecision::int128_t volume = 1;
+    for (const Axis axis : all_axes) {
+      EXPECT_GT(get_interval(region, axis).get_length(), 0);
+      volume *= get_interval(region, axis).get_length();
+    }
+    return volume;
   };
-  std::uint64_t total_size = 0;
-  for (const auto& partition : get_map().partitions()) {
-    const Rectangle& area = areas.emplace_back(from_proto(partition.area()));
-    EXPECT_TRUE(area.min_x < area.max_x && area.min_y < area.max_y) << partition.DebugString();
-    total_size += get_size(area);
-  }
-  EXPECT_TRUE(areas.empty() || total_size == get_size(whole_area)) << get_map().DebugString();
-  EXPECT_TRUE(is_kd_tree(areas)) << get_map().DebugString();
+  boost::multiprecision::int128_t total_volume = 0;
+  for (const auto& partition : get_map().partitions())
+    total_volume += get_volume(regions.emplace_back(get_region(partition)));
+  EXPECT_TRUE(regions.empty() || total_volume == get_volume({whole_area}))
+      << get_map().DebugString();
+  EXPECT_TRUE(is_kd_tree(regions)) << get_map().DebugString();
 }
 
 proto::Pose CoordinatorTest::draw_pose(Square square) {
   std::uniform_real_distribution<double> offset(-square.half_side_m, square.half_side_m);
-  return to_proto(Pose{.position = {to_quanta(square.x_m + offset(random_)),
+  return to_proto(Pose{.instance = InstanceId{square.instance},
+                       .position = {to_quanta(square.x_m + offset(random_)),
                                     to_quanta(square.y_m + offset(random_)), 0},
                        .velocity = {1, 0, 0}});
 }

@@ -27,6 +27,7 @@ class CoordinatorTest : public testing::Test {
     double x_m = 2'000;
     double y_m = 2'000;
     double half_side_m = 2'000;
+    std::uint32_t instance = 0;
   };
 
   // Before start_world. The neighbour's district starts at x = 4,000 m.

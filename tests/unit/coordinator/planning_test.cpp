@@ -17,6 +17,25 @@ class PlanningTest : public CoordinatorTest {
     EXPECT_EQ(get_map().version(), version);
   }
 
+  // Puts one player and three props into each of the instances from 1, at equal coordinates.
+  std::vector<ObjectId> add_interiors(std::uint32_t count) {
+    std::vector<ObjectId> players;
+    for (std::uint32_t instance = 1; instance <= count; ++instance) {
+      add_objects(ObjectType::npc, 3, {200, 200, 5, instance});
+      players.push_back(add_objects(ObjectType::player, 1, {200, 200, 5, instance}).front());
+    }
+    return players;
+  }
+
+  void expect_one_owner_per_interior() {
+    std::map<InstanceId, PartitionId> owners;
+    for (const Object& object : authority.get_store().get_elements()) {
+      if (object.pose.instance == InstanceId{}) continue;
+      EXPECT_EQ(owners.try_emplace(object.pose.instance, object.partition).first->second,
+                object.partition);
+    }
+  }
+
   void expect_root_counts(double min_count, double max_count) {
     for (const auto& [session, node] : nodes) {
       EXPECT_GE(count_roots(session), min_count) << "session " << to_number(session);
@@ -122,7 +141,7 @@ TEST_F(PlanningTest, SplitThresholdAndMinimumWidthHold) {
   run_for(20s);
   EXPECT_GE(get_map().partitions_size(), 4);
   for (const auto& partition : get_map().partitions()) {
-    for (const Axis axis : axes) {
+    for (const Axis axis : spatial_axes) {
       EXPECT_GE(get_interval(from_proto(partition.area()), axis).get_length(), to_quanta(64));
     }
   }
@@ -160,7 +179,8 @@ TEST_F(PlanningTest, OverloadedGroupIsIsolatedUntilItsCostEnds) {
   const Rectangle area =
       from_proto(find_partition(get_map(), get_object(costly_id).partition)->area());
   EXPECT_EQ(count_partitions(owner), 1U);
-  for (const Axis axis : axes) EXPECT_EQ(get_interval(area, axis).get_length(), to_quanta(64));
+  for (const Axis axis : spatial_axes)
+    EXPECT_EQ(get_interval(area, axis).get_length(), to_quanta(64));
   run_for(60s);
   expect_stable_map();
   EXPECT_LT(count_roots(owner), 20U);
@@ -199,11 +219,69 @@ TEST_F(PlanningTest, CrowdMovesToANodeWithAShortRoundTrip) {
   expect_stable_map();
 }
 
+TEST_F(PlanningTest, InteriorsAtEqualCoordinatesAreBalancedWithoutDividingOne) {
+  add_interiors(1'000);
+  const std::vector<SessionId> sessions = start_world(4);
+  expect_root_counts(950, 1'050);
+  run_for(15s);
+  EXPECT_LE(get_max_player_count(), options.split_player_count);
+  EXPECT_LE(get_map().partitions_size(), 8);
+  expect_one_owner_per_interior();
+  expect_stable_map();
+
+  disconnect_node(sessions.front());
+  run_for(1s);
+  expect_root_counts(900, 1'600);
+  expect_one_owner_per_interior();
+}
+
+TEST_F(PlanningTest, InteriorsSplitFromTheCityAndMergeAfterTheirPlayersLeave) {
+  add_objects(ObjectType::npc, 8'000, {});
+  const std::vector<ObjectId> players = add_objects(ObjectType::player, 400, {});
+  start_world(8);
+  for (std::uint32_t instance = 0; const ObjectId id : players)
+    scatter_objects({id}, {200, 200, 5, ++instance});
+  run_for(10s);
+  EXPECT_LE(get_max_player_count(), options.split_player_count);
+  run_for(40s);
+  expect_stable_map();
+
+  scatter_objects(players, {});
+  run_for(60s);
+  for (const auto& partition : get_map().partitions())
+    EXPECT_EQ(get_region(partition).instances, InstanceRange{}) << partition.DebugString();
+}
+
+TEST_F(PlanningTest, ScriptCostOfInteriorsIsSpreadOverNodes) {
+  add_objects(ObjectType::npc, 8'000, {});
+  const std::vector<ObjectId> players = add_interiors(60);
+  start_world(8);
+  for (const ObjectId id : players) script_costs[id] = 2ms;
+  run_for(30s);
+  std::map<SessionId, Duration> costs;
+  for (const auto& [id, cost] : script_costs) costs[get_object(id).session] += cost;
+  for (const auto& [session, cost] : costs) EXPECT_LT(cost, 40ms);
+  run_for(60s);
+  expect_stable_map();
+}
+
+TEST_F(PlanningTest, OverloadedInteriorIsIsolatedFromThoseAtItsCoordinates) {
+  add_objects(ObjectType::npc, 8'000, {});
+  const ObjectId costly_id = add_interiors(60)[30];
+  start_world(4);
+  run_for(2s);
+  script_costs[costly_id] = 400ms;
+  run_for(5s);
+  EXPECT_EQ(count_roots(get_object(costly_id).session), 4U);
+  run_for(60s);
+  expect_stable_map();
+}
+
 TEST(KdTreeTest, RejectsPinwheel) {
-  std::vector<Rectangle> areas{
-      {0, 0, 2, 1}, {2, 0, 3, 2}, {1, 2, 3, 3}, {0, 1, 1, 3}, {1, 1, 2, 2}};
-  EXPECT_THAT(find_adjacent_pairs(areas), testing::IsEmpty());
-  EXPECT_FALSE(is_kd_tree(areas));
+  std::vector<Region> regions{
+      {{0, 0, 2, 1}}, {{2, 0, 3, 2}}, {{1, 2, 3, 3}}, {{0, 1, 1, 3}}, {{1, 1, 2, 2}}};
+  EXPECT_THAT(find_adjacent_pairs(regions), testing::IsEmpty());
+  EXPECT_FALSE(is_kd_tree(regions));
 }
 
 }  // namespace

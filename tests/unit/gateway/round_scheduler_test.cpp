@@ -56,7 +56,7 @@ TEST_F(RoundSchedulerTest, ClockRateIsThatOfTheLastPartitionWithinItsHandoffMarg
   scheduler_.record_update(shard, update, start);
   std::ignore = scheduler_.start_round(start + 8ms);
   const auto get_rate = [&](double x_m, std::uint32_t last_partition) {
-    return scheduler_.get_progress().get_clock_rate_permille(shard, {to_quanta(x_m)},
+    return scheduler_.get_progress().get_clock_rate_permille(shard, {.position = {to_quanta(x_m)}},
                                                              PartitionId{last_partition});
   };
   EXPECT_EQ(get_rate(10, 1), 100U);
