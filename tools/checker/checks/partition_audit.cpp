@@ -23,8 +23,16 @@ constexpr std::size_t max_reversal_count = 2;
 struct PopulatedArea {
   std::uint32_t partition = 0;
   std::uint32_t session = 0;
-  Rectangle area;  // Inside the city and the district.
+  Rectangle area;                               // Inside the city and the district.
+  std::pair<InstanceId, InstanceId> instances;  // The first and the last.
   std::vector<Vector3> players;
+  std::vector<InstanceId> player_instances;
+
+  [[nodiscard]] bool contains_object(const VersionCursor& version) const {
+    const InstanceId instance = version.get_details().instance;
+    return area.contains(version.get_position()) && instances.first <= instance &&
+           instance <= instances.second;
+  }
 };
 
 // The start time of each condition that has held at every check so far.
@@ -58,7 +66,8 @@ std::vector<PopulatedArea> count_players(const RunContext& context, std::size_t 
   std::vector<PopulatedArea> areas;
   for (const auto& partition : std::prev(next_map)->map.partitions()) {
     areas.push_back({partition.id(), partition.session(),
-                     intersect_areas(read_rectangle(partition.area()), served_area)});
+                     intersect_areas(read_rectangle(partition.area()), served_area),
+                     read_instances(partition)});
   }
   const BatchNumber batch = timeline.find_batch(time);
   for (const ClientFacts& client : context.clients) {
@@ -66,8 +75,9 @@ std::vector<PopulatedArea> count_players(const RunContext& context, std::size_t 
     const VersionCursor version(timeline, client.character, batch);
     if (!served_area.contains(version.get_position())) continue;
     for (PopulatedArea& area : areas) {
-      if (version.get_details().is_visible() && area.area.contains(version.get_position())) {
+      if (version.get_details().is_visible() && area.contains_object(version)) {
         area.players.push_back(version.get_position());
+        area.player_instances.push_back(version.get_details().instance);
       }
     }
   }
@@ -83,6 +93,12 @@ bool has_cut(PopulatedArea area, std::int32_t Vector3::*axis, std::int64_t min, 
                                 max - min_width);
 }
 
+bool has_instance_cut(std::vector<InstanceId> instances) {
+  std::ranges::sort(instances);
+  const std::size_t side_count = instances.size() * min_cut_side_percent / 100 + 1;
+  return instances[side_count] < instances[instances.size() - 1 - side_count];
+}
+
 bool is_crowded(const PopulatedArea& area) {
   return area.players.size() > documented_options.split_player_count;
 }
@@ -96,14 +112,21 @@ bool needs_split(const PopulatedArea& area, const std::vector<PopulatedArea>& ar
     player_count += other.players.size();
   }
   return is_crowded(area) && 2 * sessions.size() * area.players.size() > player_count &&
-         (has_cut(area, &Vector3::x, area.area.min_x, area.area.max_x) ||
+         (has_instance_cut(area.player_instances) ||
+          has_cut(area, &Vector3::x, area.area.min_x, area.area.max_x) ||
           has_cut(area, &Vector3::y, area.area.min_y, area.area.max_y));
 }
 
 bool is_sparse_rectangle(const PopulatedArea& first, const PopulatedArea& second) {
   const Rectangle& low = first.area;
   const Rectangle& high = second.area;
-  return first.players.size() + second.players.size() < documented_options.merge_player_count &&
+  if (first.players.size() + second.players.size() >= documented_options.merge_player_count)
+    return false;
+  if (low == high && low.min_x < low.max_x && low.min_y < low.max_y) {
+    return std::uint64_t{to_number(first.instances.second)} + 1 ==
+           to_number(second.instances.first);
+  }
+  return first.instances == second.instances &&
          ((low.max_x == high.min_x && low.min_y == high.min_y && low.max_y == high.max_y) ||
           (low.max_y == high.min_y && low.min_x == high.min_x && low.max_x == high.max_x));
 }
@@ -136,9 +159,8 @@ Weights measure_weights(const RunContext& context, const Census& areas, Instant 
   const BatchNumber batch = context.timeline.find_batch(time);
   for (ObjectNumber number = 0; number < context.timeline.objects.size(); ++number) {
     const VersionCursor version(context.timeline, number, batch);
-    const auto area = std::ranges::find_if(areas, [&](const PopulatedArea& candidate) {
-      return candidate.area.contains(version.get_position());
-    });
+    const auto area = std::ranges::find_if(
+        areas, [&](const PopulatedArea& candidate) { return candidate.contains_object(version); });
     if (!version.get_details().is_visible() || area == areas.end()) continue;
     const double motion_weight = version.is_moving() ? moving_weight : 1;
     weights.partitions[area->partition] +=
@@ -251,7 +273,11 @@ void check_due_changes(const RunContext& context, std::size_t shard) {
 
 void check_reversals(const RunContext& context, std::size_t shard) {
   const std::vector<SavedMap>& maps = context.timeline.shard_maps[shard];
-  std::map<std::string, std::vector<Instant>> appearance_times;  // By serialized area.
+  using RegionKey = std::pair<std::string, std::pair<InstanceId, InstanceId>>;
+  const auto get_key = [](const proto::PartitionMap::Partition& partition) {
+    return RegionKey{partition.area().SerializeAsString(), read_instances(partition)};
+  };
+  std::map<RegionKey, std::vector<Instant>> appearance_times;
   for (std::size_t index = 1; index < maps.size(); ++index) {
     const SavedMap& saved = maps[index];
     const auto& previous = maps[index - 1].map.partitions();
@@ -260,12 +286,8 @@ void check_reversals(const RunContext& context, std::size_t shard) {
     context.findings.add_coverage(Coverage::merge, saved.map.partitions_size() < previous.size());
     if (!context.load.contains(saved.time)) continue;
     for (const auto& partition : saved.map.partitions()) {
-      if (std::ranges::any_of(previous, [&](const auto& other) {
-            return read_rectangle(other.area()) == read_rectangle(partition.area());
-          })) {
-        continue;
-      }
-      std::vector<Instant>& times = appearance_times[partition.area().SerializeAsString()];
+      if (std::ranges::count(previous, get_key(partition), get_key) > 0) continue;
+      std::vector<Instant>& times = appearance_times[get_key(partition)];
       std::erase_if(times, [&](Instant time) { return saved.time - time > reversal_period; });
       times.push_back(saved.time);
       if (times.size() > max_reversal_count + 1 &&

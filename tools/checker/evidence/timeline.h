@@ -31,6 +31,13 @@ inline constexpr BatchNumber no_batch = std::numeric_limits<BatchNumber>::max();
   return {message.min_x(), message.min_y(), message.max_x(), message.max_y()};
 }
 
+// Returns the first and the last instance that the partition covers.
+[[nodiscard]] inline std::pair<InstanceId, InstanceId> read_instances(
+    const proto::PartitionMap::Partition& partition) {
+  return {InstanceId{partition.first_instance()},
+          InstanceId{partition.has_last_instance() ? partition.last_instance() : UINT32_MAX}};
+}
+
 [[nodiscard]] inline Vector3 read_vector(const proto::Vector3& message) {
   return {message.x(), message.y(), message.z()};
 }

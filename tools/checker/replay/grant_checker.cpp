@@ -7,6 +7,12 @@ namespace {
 constexpr Duration teleport_handoff_delay = 1s;
 constexpr Duration repartition_handoff_delay = 2s;
 
+bool covers_object(const MapPartition& partition, const ReplayedObject& object) {
+  const auto [first, last] = read_instances(partition);
+  return read_rectangle(partition.area()).contains(object.position) && first <= object.instance &&
+         object.instance <= last;
+}
+
 }  // namespace
 
 using enum Promise;
@@ -84,8 +90,7 @@ void GrantChecker::check_group_owners(const proto::DumpEntry& entry) {
 
 std::optional<MapPartition> GrantChecker::find_partition_at(ObjectNumber anchor) const {
   for (const MapPartition& partition : state_.shard->map.partitions()) {
-    if (read_rectangle(partition.area()).contains(state_.objects[anchor].position))
-      return partition;
+    if (covers_object(partition, state_.objects[anchor])) return partition;
   }
   return std::nullopt;
 }
@@ -105,7 +110,7 @@ GrantCause GrantChecker::classify_handoff(const ExpectedGrant& grant) const {
   const ObjectNumber anchor = grant.members.front();
   if (!grant.destination) return GrantCause::repartition;
   if (grant.destination->id() == 0) return GrantCause::dormancy;
-  if (!read_rectangle(grant.destination->area()).contains(state_.objects[anchor].position)) {
+  if (!covers_object(*grant.destination, state_.objects[anchor])) {
     return GrantCause::transaction;
   }
   const std::vector<VersionRun>& runs = state_.timeline.objects[anchor].runs;
