@@ -64,6 +64,8 @@ void ClientView::write_frame(ViewWorkspace& workspace, FramePlan plan, const Obj
     base_layer_.write_updates(scope, plan);
     origin_ = {scope.instance, scope.center, policy_.definition_version};
     is_incomplete_ = false;
+  } else if (!origin_) {
+    base_layer_.drop_other_instances(scope);
   }
   is_incomplete_ |= plan.may_lack_objects || !origin_;
   frame.set_is_view_incomplete(is_incomplete_);

@@ -73,6 +73,14 @@ WithheldObjects select_withheld_objects(const WorldProxy& world, std::span<const
       }
     }
   }
+  // Until a late feed reports the end of a link, the viewer's group has the former members too.
+  if (const auto number = groups.find_group_number(viewer); number != GroupTable::no_group) {
+    for (const ObjectIndex index : groups.get_group(number).indexes) {
+      const Object& member = store.get_element(index);
+      if (member.pose.instance != store.get_element(viewer).pose.instance)
+        removed_ids.insert(member.id);
+    }
+  }
   for (const ObjectId id : removed_ids) frozen_ids.erase(id);
   return {{frozen_ids.begin(), frozen_ids.end()}, {removed_ids.begin(), removed_ids.end()}};
 }

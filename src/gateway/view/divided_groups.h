@@ -40,7 +40,7 @@ struct WithheldObjects {
 
 // A part of a group is frozen while it has a divided link to a root that `may_show_root` accepts.
 // The part of `viewer` gets a frame in that state only if its shard can't report the other root,
-// which is then removed.
+// which is then removed. So is a member of the viewer's group whose copy is in another instance.
 [[nodiscard]] WithheldObjects select_withheld_objects(
     const WorldProxy& world, std::span<const DividedLink> links, ObjectIndex viewer,
     const std::function<bool(ObjectIndex)>& may_show_root);
