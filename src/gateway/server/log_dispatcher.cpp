@@ -20,6 +20,8 @@ void LogDispatcher::handle_message(ShardFeed& feed, ConnectionId connection,
   context_.is_revoked |= feed.link.is_revoked();
   if (has_leader_changed) handle_leader_change(feed, now);
   if (!message) return;
+  if (std::set<ObjectId> ids = feed.take_dropped_characters(); !ids.empty())
+    publisher_.add_notification(InputLoss{std::move(ids)});
   if (message->has_feed_update()) return handle_update(feed, message->feed_update(), now);
   if (message->has_move_deadline()) feed.input_schedule.add_deadline(message->move_deadline());
   if (message->has_world_fields()) {

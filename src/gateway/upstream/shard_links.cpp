@@ -11,7 +11,7 @@ namespace {
 // The idle timeout spans several pings of a standby, each of which renews a link.
 constexpr ShardLinkTimeouts timeouts{.idle_timeout = 10s,
                                      .silence_timeout = GatewayTiming::redial_timeout};
-// Inputs are dropped above this backlog to the leader; they are resent later.
+// Inputs are dropped above this backlog to the leader; the sessions resend them when it ends.
 constexpr std::size_t max_leader_queue_byte_count = std::size_t{4} << 20U;
 
 void flush_inputs(ShardFeed& feed, Instant now) {
@@ -21,6 +21,9 @@ void flush_inputs(ShardFeed& feed, Instant now) {
     feed.monitor.start_probe_if_due(now, /*has_message=*/true);
     batch.set_feed_request(feed.subscription.take_empty_request());
     feed.link.send(feed.input_message);
+  } else {
+    for (const proto::Input& input : batch.inputs())
+      feed.dropped_characters.insert(ObjectId{input.character()});
   }
   batch.Clear();
 }
@@ -53,6 +56,12 @@ FeedStatus describe_feed(const ShardFeed& feed, Instant now) {
 }
 
 }  // namespace
+
+std::set<ObjectId> ShardFeed::take_dropped_characters() {
+  if (dropped_characters.empty() || link.get_queued_byte_count() > max_leader_queue_byte_count / 2)
+    return {};
+  return std::exchange(dropped_characters, {});
+}
 
 void send_feed_receipt(Environment& environment, LogLink& link, Duration wait) {
   proto::ToReplica message;

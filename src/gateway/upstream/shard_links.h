@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "gateway/upstream/gateway_timing.h"
 #include "gateway/upstream/input_schedule.h"
@@ -24,13 +25,17 @@ struct ShardFeed : ShardLink {
             [this, &environment](Duration wait) { send_feed_receipt(environment, link, wait); },
             environment.get_time()) {}
 
+  // Returns the characters whose inputs a backlog to the leader has dropped, once it has ended.
+  [[nodiscard]] std::set<ObjectId> take_dropped_characters();
+
   FeedSubscription subscription;
   LogMonitor monitor;
   Instant reset_time;  // The time of the latest update with is_reset.
   // Instant::max() while the present leader's latest FromReplica.may_lack_imports is true.
   Instant import_warning_end_time = Instant::min();
   InputSchedule input_schedule;
-  proto::ToReplica input_message;   // Collects inputs until ShardLinks::poll sends it.
+  proto::ToReplica input_message;  // Collects inputs until ShardLinks::poll sends it.
+  std::set<ObjectId> dropped_characters;
   std::size_t reference_count = 0;  // Counts the topics that were added through ShardLinks.
 };
 

@@ -53,6 +53,8 @@ void InputRouter::route_returned_inputs(SessionId former_owner, proto::Inputs& i
       route_input(std::move(input));
     } else if (std::ssize(handoffs->second.back()) < max_queued_input_count) {
       handoffs->second.back().push_back(std::move(input));
+    } else if (!input.has_move()) {
+      characters_with_dropped_inputs_.insert(ObjectId{input.character()});
     }
   }
 }

@@ -27,7 +27,11 @@ void InputQueues::install_routes(const std::vector<std::pair<ObjectId, SessionId
     // The queue of a failed node may be arbitrarily old, and gateways resend what still matters.
     if (entry && links_.contains(session)) {
       queue_inputs(*entry.mapped().message.mutable_inputs(), Source::apply);
+    } else if (entry) {
+      record_loss(SessionId{}, entry.mapped().message.inputs());
     }
+    if (auto dropped = dropped_characters_.extract(session))
+      dropped_characters_[SessionId{}].merge(dropped.mapped());
   }
 }
 
@@ -46,6 +50,8 @@ void InputQueues::queue_inputs(proto::Inputs& inputs, Source source) {
     proto::Inputs& queued = *queue.message.mutable_inputs();
     if (queued.inputs_size() < max_queued_input_count || links_.contains(owner)) {
       *queued.add_inputs() = std::move(input);
+    } else if (!input.has_move()) {
+      dropped_characters_[owner].insert(ObjectId{input.character()});
     }
   }
   inputs.mutable_inputs()->DeleteSubrange(remaining_count, inputs.inputs_size() - remaining_count);
@@ -67,7 +73,7 @@ Instant InputQueues::send_due_inputs(Instant now) {
       deadline = std::min(deadline, *queue.send_time);
       ++entry;
     } else {
-      send_queue(queue, *link->second.connection);
+      send_queue(queue, link->second);
       entry = queues_.erase(entry);
     }
   }
@@ -77,9 +83,24 @@ Instant InputQueues::send_due_inputs(Instant now) {
 void InputQueues::send_all_inputs() {
   for (const auto& [session, queue] : std::exchange(queues_, {})) {
     if (const auto link = links_.find(session); link != links_.end()) {
-      send_queue(queue, *link->second.connection);
+      send_queue(queue, link->second);
     }
   }
+}
+
+std::vector<ObjectId> InputQueues::take_dropped_characters() {
+  std::vector<ObjectId> characters;
+  std::erase_if(dropped_characters_, [&](const auto& entry) {
+    const auto link = links_.find(entry.first);
+    if (entry.first != SessionId{} &&
+        (link == links_.end() ||
+         link->second.connection->get_queued_byte_count() > max_unsent_byte_count_ / 2)) {
+      return false;
+    }
+    characters.insert(characters.end(), entry.second.begin(), entry.second.end());
+    return true;
+  });
+  return characters;
 }
 
 std::array<proto::FromReplica, 2> InputQueues::make_move_deadlines(Duration send_time,
@@ -125,10 +146,17 @@ std::string InputQueues::queue_moves(std::string_view moves) {
   return unrouted_moves;
 }
 
-void InputQueues::send_queue(const Queue& queue, SharedConnection& connection) const {
-  if (connection.get_queued_byte_count() > max_unsent_byte_count_) return;
-  connection.send(queue.message.SerializeAsString());
-  connection.flush_messages();
+void InputQueues::send_queue(const Queue& queue, const OwnerLink& link) {
+  if (link.connection->get_queued_byte_count() > max_unsent_byte_count_)
+    return record_loss(link.session, queue.message.inputs());
+  link.connection->send(queue.message.SerializeAsString());
+  link.connection->flush_messages();
+}
+
+void InputQueues::record_loss(SessionId owner, const proto::Inputs& inputs) {
+  for (const proto::Input& input : inputs.inputs()) {
+    if (!input.has_move()) dropped_characters_[owner].insert(ObjectId{input.character()});
+  }
 }
 
 }  // namespace nimbara::shard

@@ -37,7 +37,8 @@ void InputRelay::handle_message(ConnectionId connection, std::string_view bytes)
   }
   queues_->queue_inputs(inputs, InputQueues::Source::gateway);
   if (inputs.moves().empty() && inputs.inputs().empty()) return;
-  if (!mailboxes_.outbox.is_full()) forward_request(connection, message.SerializeAsString());
+  if (mailboxes_.outbox.is_full()) return queues_->record_unrouted_loss(inputs);
+  forward_request(connection, message.SerializeAsString());
 }
 
 void InputRelay::handle_disconnect(ConnectionId connection) {
@@ -47,7 +48,21 @@ void InputRelay::handle_disconnect(ConnectionId connection) {
 
 Instant InputRelay::poll() {
   receive_messages();
-  return queues_ ? queues_->send_due_inputs(environment_.get_time()) : Instant::max();
+  if (!queues_) return Instant::max();
+  const Instant deadline = queues_->send_due_inputs(environment_.get_time());
+  if (!mailboxes_.outbox.is_full()) report_dropped_inputs();
+  return deadline;
+}
+
+// Each gateway sends a message in every slot, so a poll follows soon after a backlog has ended.
+void InputRelay::report_dropped_inputs() {
+  const std::vector<ObjectId> characters = queues_->take_dropped_characters();
+  if (characters.empty()) return;
+  proto::FromReplica message;
+  for (const ObjectId id : characters)
+    message.mutable_dropped_inputs()->add_characters(to_number(id));
+  const std::string bytes = message.SerializeAsString();
+  for (const ConnectionId connection : admitted_connections_) environment_.send(connection, bytes);
 }
 
 void InputRelay::receive_messages() {

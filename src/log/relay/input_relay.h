@@ -26,6 +26,7 @@ class InputRelay final : public Process {
 
  private:
   void receive_messages();
+  void report_dropped_inputs();
   void handle_event(StagePing& ping);
   void handle_event(StageStop& stop);
   void handle_event(GatewayTransfer& transfer);

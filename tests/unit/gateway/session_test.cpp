@@ -120,6 +120,28 @@ TEST_F(SessionTest, ResendsDroppedActionsAtOnce) {
   EXPECT_THAT(player.result_sequences, ElementsAre(1, 2));
 }
 
+// The connection to the leader stays open, and its queue exceeds the limit of 4 MiB.
+TEST_F(SessionTest, ResendsTheActionsThatABacklogToTheLeaderHasDropped) {
+  std::vector<const Player*> senders;
+  for (int index = 0; index < 6; ++index)
+    senders.push_back(&log_in(fmt::format("sender{}", index)));
+  const Player& player = log_in("ada");
+  cluster_.get_network().block(get_active_gateway(player), log_host_);
+  for (const Player* sender : senders) {
+    sender->post_command([](Client& client) {
+      proto::Action action;
+      action.mutable_script()->set_name(std::string(16'000, 'a'));
+      for (std::uint64_t count = 0; count < max_action_window; ++count) client.send_action(action);
+    });
+  }
+  cluster_.run_for(100ms);
+  send_actions(player, 3);
+  cluster_.run_for(1'200ms);
+  cluster_.get_network().heal();
+  cluster_.run_for(200ms);
+  EXPECT_THAT(player.result_sequences, ElementsAre(1, 2, 3));
+}
+
 TEST_F(SessionTest, RefusesActionsAboveRateLimitAtOnce) {
   const Player& player = log_in("ada");
   consume_burst(player);

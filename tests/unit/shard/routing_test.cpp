@@ -131,6 +131,34 @@ TEST_F(RoutingTest, BoundedQueueWaitsForTheOwnerToAttach) {
   EXPECT_EQ(replies.back().inputs().inputs_size(), max_queued_input_count);
 }
 
+TEST_F(RoutingTest, GatewaysLearnOfAnOverflowOnceTheOwnerHasAttached) {
+  change_term();
+  take_replies(gateway);
+  for (int index = 0; index <= max_queued_input_count; ++index)
+    send_text(gateway, "inputs { inputs { character: 5 action {} } }");
+  EXPECT_THAT(take_replies(gateway), IsEmpty());
+  send_text(east, "attach { session: 3 }");
+  EXPECT_THAT(take_replies(gateway), ElementsAre(has_fields("dropped_inputs { characters: 5 }")));
+}
+
+TEST_F(RoutingTest, GatewaysLearnOfInputsForAFullConnectionOnceItHasDrained) {
+  environment.queued_byte_counts[east] = options.max_peer_queue_byte_count + 1;
+  send_text(gateway, "inputs { inputs { character: 5 action {} } }");
+  EXPECT_THAT(take_replies(gateway), IsEmpty());
+  environment.queued_byte_counts[east] = 0;
+  send_moves(pack_moves({1}));
+  EXPECT_THAT(take_replies(gateway), ElementsAre(has_fields("dropped_inputs { characters: 5 }")));
+}
+
+TEST_F(RoutingTest, GatewaysLearnOfReturnedInputsThatExceedTheLimitOfAHandoff) {
+  send_text(west, "session_record { session: 2 sequence: 1 handoff {} }");
+  for (int index = 0; index < max_queued_input_count; ++index)
+    send_text(west, "inputs { inputs { character: 1 action {} } }");
+  EXPECT_THAT(take_replies(gateway), IsEmpty());
+  send_text(west, "inputs { inputs { character: 2 action {} } }");
+  EXPECT_THAT(take_replies(gateway), ElementsAre(has_fields("dropped_inputs { characters: 2 }")));
+}
+
 TEST_F(RoutingTest, OnlyALoginWakesADormantCharacter) {
   send_text(gateway, "inputs { inputs { character: 6 keep_alive {} } }");
   EXPECT_THAT(log.proposals, IsEmpty());
