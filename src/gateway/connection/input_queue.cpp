@@ -55,6 +55,7 @@ std::optional<std::string> InputQueue::add_move(const proto::ToGateway::Move& mo
 std::optional<std::string> InputQueue::add_action(const proto::ToGateway::Action& action) {
   acknowledged_sequence_ = std::max(acknowledged_sequence_, action.acknowledged_sequence());
   actions_.erase(actions_.begin(), actions_.upper_bound(acknowledged_sequence_));
+  if (actions_.empty()) oldest_action_time_.reset();
   std::uint64_t sequence = action.sequence();
   std::optional<std::string> error = queue_action(sequence, action.action());
   for (const std::string& later_action : action.later_actions()) {
@@ -114,8 +115,13 @@ void InputQueue::expire_inputs() {
 }
 
 void InputQueue::check_oldest_action(std::uint64_t sequence, Instant now) {
-  if (sequence != oldest_sequence_)
+  if (sequence != oldest_sequence_) {
     action_requests_.remove_request(std::exchange(oldest_sequence_, sequence));
+    // An overloaded owner applies a backlog at intervals, which must not count as timeouts.
+    const Duration interval = now - std::exchange(oldest_action_time_, now).value_or(now);
+    timeout_start_time_ = now + std::min(interval, input_request_policy.max_timeout);
+  }
+  if (now < timeout_start_time_) return;
   action_requests_.add_request(sequence);
   for (const auto& request : action_requests_.take_due_requests(now)) {
     if (request.timeout_count > 0) expire_actions();

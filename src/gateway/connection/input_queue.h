@@ -17,7 +17,8 @@ namespace nimbara::gateway {
 inline constexpr std::size_t max_action_byte_count = 16'384;
 
 // For a session's oldest unapplied input. A node keeps an input until it can apply it, and a new
-// leader, map or shard or a DroppedInputs causes a resend at once. The timeouts cover a full queue.
+// leader, map or shard or a DroppedInputs causes a resend at once. The timeouts are only a
+// fallback.
 inline constexpr RequestPolicy input_request_policy{
     .credit_count = 1, .initial_timeout = 250ms, .max_timeout = 1s};
 
@@ -82,6 +83,8 @@ class InputQueue {
   // Actions apply in order, so only the oldest has a timeout. max_action_window limits the rest.
   RequestTracker<std::uint64_t> action_requests_;
   std::uint64_t oldest_sequence_ = 0;
+  std::optional<Instant> oldest_action_time_;  // Since when that action is the oldest.
+  Instant timeout_start_time_;
   std::uint64_t acknowledged_sequence_ = 0;
   std::uint64_t max_applied_sequence_ = 0;
 };
