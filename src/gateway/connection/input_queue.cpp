@@ -97,6 +97,7 @@ void InputQueue::forward_inputs(const Object& character, Instant now, const Inpu
       RateLimiter& limiter =
           pending.is_rate_limited ? quota_->refusal_limiter : quota_->action_limiter;
       if (!limiter.try_consume_unit(now)) continue;
+      pending.first_send_time = now;
     }
     pending.state = ActionState::sent;
     proto::Input::Action& action = *writer.add_input().mutable_action();
@@ -105,6 +106,8 @@ void InputQueue::forward_inputs(const Object& character, Instant now, const Inpu
     if (!pending.is_rate_limited) action.set_action(pending.action);
     action.set_is_rate_limited(pending.is_rate_limited);
     action.set_is_privileged(is_privileged_);
+    action.set_age_ms(
+        static_cast<std::uint32_t>(std::min<Duration>(now - pending.first_send_time, 1h) / 1ms));
   }
 }
 

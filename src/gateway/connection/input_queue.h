@@ -63,6 +63,7 @@ class InputQueue {
     std::string action;
     ActionState state = ActionState::awaiting_quota;
     bool is_rate_limited = false;
+    Instant first_send_time;
   };
 
   [[nodiscard]] std::optional<std::string> queue_action(std::uint64_t sequence,

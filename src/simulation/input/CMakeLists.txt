@@ -1,3 +1,4 @@
 nimbara_add_library(simulation_input nimbara_auth nimbara_core nimbara_game_actions nimbara_game_space
-  nimbara_game_transaction nimbara_objects nimbara_protocol nimbara_simulation_clock
+  nimbara_game_transaction nimbara_objects nimbara_protocol nimbara_simulation_admission
+  nimbara_simulation_clock
   nimbara_simulation_feed nimbara_simulation_scripts nimbara_simulation_writer)

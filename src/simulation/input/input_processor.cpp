@@ -75,7 +75,7 @@ void InputProcessor::release_character(ObjectId id) {
   if (controller.deferred_login)
     context_.outbox.return_input(std::move(*controller.deferred_login));
   for (auto& [sequence, input] : controller.actions) context_.outbox.return_input(std::move(input));
-  erase_waits(id);
+  erase_actions(id, controller);
   controllers_.erase(entry);
 }
 
@@ -212,12 +212,14 @@ void InputProcessor::defer_login(const Object& character, Controller& controller
 
 void InputProcessor::discard_inputs(ObjectId id, Controller& controller) {
   controller.unapplied_move.reset();
-  controller.actions.clear();
   scripts_.get_actions().finish_action(id);
-  erase_waits(id);
+  erase_actions(id, controller);
 }
 
-void InputProcessor::erase_waits(ObjectId id) {
+void InputProcessor::erase_actions(ObjectId id, Controller& controller) {
+  context_.overload.add_pending_actions(-std::ssize(controller.actions));
+  controller.actions.clear();
+  context_.fair_queue.remove_player(id);
   waits_.erase(id);
   wait_tracker_.erase_waits(id);
   prefetcher_.release_actor(id);

@@ -4,7 +4,6 @@
 #include <map>
 
 #include "game/actions/actions.h"
-#include "simulation/input/action_scheduler.h"
 #include "simulation/input/action_wait_tracker.h"
 #include "simulation/input/login_runner.h"
 #include "simulation/input/target_prefetcher.h"
@@ -27,11 +26,10 @@ class InputProcessor {
   // Returns the unapplied inputs of a root that was handed off.
   void release_character(ObjectId id);
 
-  // Renews the time budget of actions.
-  void start_poll(Instant now) { scheduler_.start_poll(now); }
-  void spend_budget() { scheduler_.spend_budget(); }
-  // True while the partition must step at the lowest clock rate.
-  [[nodiscard]] bool is_overloaded() const { return scheduler_.is_overloaded(); }
+  // True while players' actions wait so long for CPU time that the steps must yield theirs.
+  [[nodiscard]] bool is_overloaded(Instant now) const { return now < overload_end_time_; }
+  // Runs a turn of the FairQueue. Returns false if `id` is no character of this partition.
+  bool run_turn(ObjectId id);
   // Returns whether handle_input would apply `input` as a login now. Gateways repeat a login.
   [[nodiscard]] bool is_login_applicable(const proto::Input& input) const;
   // Both return false if they concern no character of this partition.
@@ -39,9 +37,9 @@ class InputProcessor {
   bool handle_target_reply(const proto::TargetReply& reply);
   void record_unreachable_target(ObjectId id) { wait_tracker_.record_unreachable_target(id); }
   // Runs the waiting actions whose parties have arrived, and renews the answered requests of the
-  // rest. Then it runs deferred actions, within the time budget.
+  // rest. It also sheds late actions.
   void retry_waiting_actions();
-  // Returns when retry_waiting_actions has a wait to check or a deferred action.
+  // Returns when retry_waiting_actions has work.
   [[nodiscard]] Instant get_retry_time() const;
   // Returns whether a member's action has waited longer than the action behind `order`.
   [[nodiscard]] bool has_older_request(std::span<const ObjectId> members,
@@ -92,14 +90,14 @@ class InputProcessor {
   void accept_action(const Object& character, Controller& controller, proto::Input& input);
   void run_actions(ObjectId id, Controller& controller, const proto::TargetReply* reply,
                    bool is_admitted = false);
-  void examine_deferred_actors();
-  [[nodiscard]] Duration get_queue_delay(const proto::Input::Action& action) const;
-  // For the character's first action, before each of its runs.
-  [[nodiscard]] ActionScheduler::Decision decide_shedding(ObjectId id,
-                                                          const Controller& controller);
+  // Returns false, and queues the character for a turn, unless its first action may run now.
+  [[nodiscard]] bool admit_action(ObjectId id, const proto::Input::Action& action);
+  void examine_late_actions();
+  // Returns whether to shed `action`, which is the character's first. It may slow the clock.
+  [[nodiscard]] bool decide_shedding(ObjectId id, const proto::Input::Action& action);
   // Returns whether the first action of a locked character has timed out.
   bool await_unlock(ObjectId id, const Controller& controller);
-  void erase_waits(ObjectId id);
+  void erase_actions(ObjectId id, Controller& controller);
   [[nodiscard]] ActionWaitTracker::Dependency get_dependency(ObjectId id) const;
   // Returns false if the action must wait for a party.
   bool resolve_parties(ObjectId id, const Controller& controller, game::ParsedAction& parsed,
@@ -132,7 +130,8 @@ class InputProcessor {
   Duration step_interval_ = context_.step_duration;  // Between the latest two steps.
   // How far a game that follows the reported clock rate has got ahead of the steps.
   Duration game_clock_lead_{};
-  ActionScheduler scheduler_;
+  Instant overload_end_time_;
+  Instant examination_time_;              // Of the next search for late actions.
   std::map<ObjectId, TargetWait> waits_;  // By character.
   ActionWaitTracker wait_tracker_{context_, writer_,
                                   std::bind_front(&InputProcessor::get_dependency, this)};

@@ -16,8 +16,6 @@
 namespace nimbara::simulation {
 namespace {
 
-using Decision = ActionScheduler::Decision;
-
 // The leader adds slack for the age of saved positions; the rule decides on the current ones.
 std::uint32_t get_max_request_distance(const proto::WorldDefinition& definition) {
   constexpr double max_distance = std::numeric_limits<std::uint32_t>::max();
@@ -58,11 +56,6 @@ bool is_operation(const Object& character, const proto::Input::Action& action) {
 std::size_t hash_action_type(const proto::Action& action) {
   return action.has_script() ? std::hash<std::string>{}(action.script().name())
                              : static_cast<std::size_t>(action.type_case());
-}
-
-std::size_t hash_action_type(ObjectId actor, const proto::Input::Action& action) {
-  return hash_action_type(
-      game::parse_action(actor, action.action(), action.is_privileged()).action);
 }
 
 // Returns the roots for which the action asks whether their group has taken them through a door.
@@ -115,39 +108,39 @@ void InputProcessor::retry_waiting_actions() {
     const ObjectId id = (wait++)->first;
     run_actions(id, controllers_.at(id), nullptr);
   }
-  examine_deferred_actors();
+  examine_late_actions();
   for (const ObjectId id : scripts_.get_actions().poll_jobs())
     run_actions(id, controllers_.at(id), nullptr);
   for (const ObjectId id : wait_tracker_.poll())
     run_actions(id, controllers_.at(id), nullptr, /*is_admitted=*/true);
   prefetcher_.poll();
-  while (const std::optional<ObjectId> id = scheduler_.take_deferred_actor()) {
-    if (const auto entry = controllers_.find(*id); entry != controllers_.end())
-      run_actions(*id, entry->second, nullptr, /*is_admitted=*/true);
-  }
 }
 
-// A round of turns may last longer than an action may wait. The cheapest actions go first, because
-// toward the end of a burst all of its actions may skip the queue.
-void InputProcessor::examine_deferred_actors() {
-  std::vector<std::pair<Duration, ObjectId>> actors;
-  for (const ObjectId id : scheduler_.collect_actors_to_examine()) {
-    const auto entry = controllers_.find(id);
-    if (entry == controllers_.end() || entry->second.actions.empty()) continue;
-    const proto::Input::Action& action = entry->second.actions.begin()->second.action();
-    actors.emplace_back(scheduler_.estimate_duration(id, hash_action_type(id, action)), id);
-  }
-  std::ranges::stable_sort(actors, {}, &std::pair<Duration, ObjectId>::first);
-  for (const auto& [duration, id] : actors) {
-    run_actions(id, controllers_.at(id), nullptr);
-    if (scheduler_.is_budget_spent()) return scheduler_.repeat_examination();
+bool InputProcessor::run_turn(ObjectId id) {
+  const auto entry = controllers_.find(id);
+  if (entry == controllers_.end()) return false;
+  run_actions(id, entry->second, nullptr, /*is_admitted=*/true);
+  return true;
+}
+
+// An action may become late while it waits for its turn, a party or an answer.
+void InputProcessor::examine_late_actions() {
+  const Instant now = context_.environment.get_time();
+  if (!context_.overload.may_have_late_actions() || now < examination_time_) return;
+  examination_time_ = now + input_timing.late_action_interval;
+  for (auto& [id, controller] : controllers_) {
+    if (!controller.actions.empty() &&
+        decide_shedding(id, controller.actions.begin()->second.action())) {
+      run_actions(id, controller, nullptr);
+    }
   }
 }
 
 Instant InputProcessor::get_retry_time() const {
-  if (scheduler_.has_deferred_actors()) return {};
-  Instant time = std::min({scripts_.get_actions().get_poll_time(), wait_tracker_.get_poll_time(),
-                           prefetcher_.get_poll_time()});
+  Instant time =
+      std::min({scripts_.get_actions().get_poll_time(), wait_tracker_.get_poll_time(),
+                prefetcher_.get_poll_time(),
+                context_.overload.may_have_late_actions() ? examination_time_ : Instant::max()});
   for (const auto& [id, wait] : waits_) time = std::min(time, wait.check_time);
   return time;
 }
@@ -217,13 +210,15 @@ void InputProcessor::accept_action(const Object& character, Controller& controll
     numbers[sequence] = context_.event_barriers.get_next_number();
     if (is_operation(character, action)) wait_tracker_.record_operation(id, sequence);
   }
-  if (!controller.actions.contains(sequence)) scheduler_.record_arrival();
+  if (!controller.actions.contains(sequence)) context_.overload.add_pending_actions(1);
   proto::Input::Action& queued =
       *controller.actions.try_emplace(sequence, std::move(input)).first->second.mutable_action();
   queued.set_acknowledged_sequence(std::max(queued.acknowledged_sequence(), acknowledged_sequence));
   // A gateway resends the actions of a character that has changed its shard, so those are overdue.
   if (queued.due_slot() == 0) {
-    queued.set_due_slot(to_number(context_.get_current_slot()) + (is_returned ? 0 : 1));
+    const std::uint64_t slot = to_number(context_.get_current_slot()) + (is_returned ? 0 : 1);
+    const auto age = static_cast<std::uint64_t>(1ms * queued.age_ms() / context_.step_duration);
+    queued.set_due_slot(slot > age ? slot - age : 1);
   }
   // The action for which the character has moved here runs before the character can leave again.
   run_actions(id, controller, nullptr, is_returned && !controller.has_applied_action);
@@ -239,16 +234,13 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     if (action.sequence() != character.data->input().last_action_sequence() + 1) return;
     const bool is_locked = writer_.is_locked(character);
     if (is_locked && !await_unlock(id, controller)) return suspend_wait(id);
+    const bool is_shed = decide_shedding(id, action);
     // Each run of a handler needs a turn, because any of them may be the costly one.
-    const bool is_waiting =
-        waits_.contains(id) || scripts_.get_jobs().is_blocked(JobType::action, id);
-    const Decision decision = is_waiting ? Decision::await_turn : decide_shedding(id, controller);
-    const bool skips_turn = decision != Decision::await_turn && !scheduler_.is_budget_spent();
-    if (!is_admitted && !is_waiting && !skips_turn &&
-        !scheduler_.admit_actor(id, /*is_rerun=*/scripts_.get_actions().has_waiting_action(id))) {
+    const bool is_blocked = scripts_.get_jobs().is_blocked(JobType::action, id);
+    if (!is_admitted && !is_shed && !is_blocked && !waits_.contains(id) &&
+        !admit_action(id, action)) {
       return;
     }
-    const bool is_shed = decision == Decision::refuse;
     game::ParsedAction parsed =
         action.is_rate_limited() || is_shed
             ? game::ParsedAction{.name = "rate_limited", .refusal = proto::RESULT_RATE_LIMITED}
@@ -259,28 +251,34 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     if (!resolve_parties(id, controller, parsed, reply) || !load_doors(id, parsed)) return;
     if (!is_scripted && !await_reservations(id, parsed)) return;
     // Many actions may have waited for the same party.
-    if (!is_admitted && waits_.contains(id) && scheduler_.is_budget_spent())
+    if (!is_admitted && !is_shed && waits_.contains(id) && context_.fair_queue.is_budget_spent())
       return suspend_wait(id);
     const Pose previous_pose = character.pose;
+    const bool is_due = Slot{action.due_slot()} <= context_.get_current_slot();
     // An action that has waited only for its actor's budget stays paced by the steps.
-    const bool is_overdue = Slot{action.due_slot()} <= context_.get_current_slot() &&
-                            (waits_.contains(id) || scripts_.get_actions().has_waiting_action(id) ||
-                             controller.actions.begin()->second.return_count() > 0);
+    const bool is_overdue =
+        is_due && (waits_.contains(id) || scripts_.get_actions().has_waiting_action(id) ||
+                   controller.actions.begin()->second.return_count() > 0);
     const Instant start_time = context_.environment.get_time();
     const bool is_executed = execute_action(id, action, parsed, is_scripted);
     const Duration duration = context_.environment.get_time() - start_time;
-    is_shed ? scheduler_.record_refusal(duration) : scheduler_.record_run(id, duration);
+    if (is_shed) {
+      context_.fair_queue.record_shed_action(id);
+      context_.overload.record_shed_action(duration);
+    } else if (is_executed || !is_blocked) {
+      context_.fair_queue.record_run(id, hash_action_type(parsed.action), duration, is_executed);
+      context_.overload.record_run(duration);
+    }
     if (!is_executed) {
       if (!scripts_.get_actions().has_waiting_action(id)) return;
-      if (!is_waiting) scheduler_.record_wait(id);
       if (scripts_.get_actions().is_awaiting_party(id)) prefetcher_.start_prefetch(id);
       wait_tracker_.start_wait(id, action.sequence());
       if (wait_tracker_.has_timed_out(id)) continue;  // Under its former owners.
       return;
     }
-    if (!is_shed) scheduler_.record_completion(id, hash_action_type(parsed.action), duration);
+    if (!is_shed) context_.overload.add_pending_actions(-1);
     if (is_overdue) writer_.mark_overdue();
-    if (Slot{action.due_slot()} > context_.get_current_slot()) writer_.request_notice();
+    if (!is_due) writer_.request_notice();
     // The next action may run before refresh_character.
     if (writer_.get_store().get(id).pose != previous_pose) controller.mark_repositioned();
     scripts_.get_actions().finish_action(id);
@@ -291,34 +289,35 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
   }
 }
 
-Duration InputProcessor::get_queue_delay(const proto::Input::Action& action) const {
-  return context_.step_duration *
-         static_cast<std::int64_t>(to_number(context_.get_current_slot()) - action.due_slot());
+bool InputProcessor::admit_action(ObjectId id, const proto::Input::Action& action) {
+  FairQueue& queue = context_.fair_queue;
+  if (queue.is_empty() && !queue.is_budget_spent()) return true;
+  if (!queue.has_player(id)) {
+    queue.add_player(
+        id,
+        hash_action_type(game::parse_action(id, action.action(), action.is_privileged()).action));
+  }
+  return false;
 }
 
 // The slowest clock frees the steps' time, but doesn't reduce the actions that players send. Only a
-// refusal then bounds the waits. Operators pace their own actions.
-Decision InputProcessor::decide_shedding(ObjectId id, const Controller& controller) {
-  const proto::Input::Action& action = controller.actions.begin()->second.action();
-  if (scheduler_.get_backlog_duration() == Duration{}) return Decision::await_turn;
-  const Duration delay = std::min(get_queue_delay(action), scheduler_.get_backlog_duration());
-  // A rerun's delay includes its waits for answers. If reruns wait for CPU time, first runs do too.
-  const bool is_rerun = scripts_.get_actions().has_waiting_action(id);
-  if (!action.is_privileged() && !is_rerun) scheduler_.record_queue_delay(delay);
-  if (delay < input_timing.dilation_queue_delay) return Decision::await_turn;
-  const Duration period = delay / 2;
-  const auto arrival_count = std::ranges::count_if(controller.actions, [&](const auto& entry) {
-    return get_queue_delay(entry.second.action()) < period;
-  });
+// refusal then bounds the waits. An action within its player's fair share never becomes late, and
+// operators pace their own.
+bool InputProcessor::decide_shedding(ObjectId id, const proto::Input::Action& action) {
+  const OverloadDetector& overload = context_.overload;
+  if (!overload.may_have_late_actions() || action.is_privileged()) return false;
+  const Instant now = context_.environment.get_time();
+  const Duration age = now - context_.get_start_time(Slot{action.due_slot()});
+  if (age < dilation_queue_delay) return false;
+  const Duration cpu_delay = std::min(age, overload.get_cpu_saturation());
   const bool is_clock_at_floor = step_interval_ >= context_.step_duration * max_slot_count_per_step;
-  const Duration max_delay =
-      input_timing.max_queue_delay + (is_rerun ? input_timing.rerun_delay : Duration{});
-  return scheduler_.decide_late_action(
-      {.actor = id,
-       .type_hash = hash_action_type(id, action),
-       .period = period,
-       .arrival_count = arrival_count,
-       .is_refusable = !action.is_privileged() && is_clock_at_floor && delay >= max_delay});
+  // Its age includes waits for answers. If such actions wait for CPU time, first runs do too.
+  if (waits_.contains(id) || scripts_.get_actions().has_waiting_action(id))
+    return is_clock_at_floor && cpu_delay >= max_started_action_delay && overload.can_shed();
+  if (cpu_delay >= dilation_queue_delay) overload_end_time_ = now + dilation_queue_delay;
+  // A slower clock would not answer queries sooner.
+  return overload.can_shed() && ((is_clock_at_floor && cpu_delay >= max_queue_delay) ||
+                                 std::min(age, overload.get_query_saturation()) >= max_queue_delay);
 }
 
 // Every queued action needs the character, so their timeouts run concurrently.

@@ -160,9 +160,9 @@ void Partition::handle_order(const proto::HandoffOrder& order) {
 Instant Partition::poll() {
   const Instant now = context_.environment.get_time();
   scripts_.get_jobs().start_poll();
-  inputs_.start_poll(now);
+  refresh_changed_roots();
   window_.remove_saved_steps(context_.outbox.get_saved_sequence(), now);
-  if (context_.are_gateways_overloaded || inputs_.is_overloaded()) window_.throttle_steps();
+  if (context_.are_gateways_overloaded || inputs_.is_overloaded(now)) window_.throttle_steps();
   context_.log_delay = window_.get_log_delay(now);
   if (now >= inputs_.get_retry_time()) retry_handlers();
   for (const proto::Message& message : attacks_.take_messages()) {

@@ -40,8 +40,8 @@ class Partition {
   bool handle_input(proto::Input& input);
   void excuse_moves() { inputs_.excuse_moves(); }
   bool handle_target_reply(const proto::TargetReply& reply);
-  // Until the next poll, new actions only queue for their turns.
-  void defer_actions() { inputs_.spend_budget(); }
+  // As in InputProcessor. Call poll after a series of turns.
+  bool run_turn(ObjectId character) { return inputs_.run_turn(character); }
   void record_unreachable_target(ObjectId id) { inputs_.record_unreachable_target(id); }
   void handle_key_reply(const proto::KeyReply& reply) { scripts_.handle_key_reply(reply); }
   // The message's target is in this partition.

@@ -134,10 +134,7 @@ void Session::dispatch_message(proto::FromReplica& message) {
       }
       break;
     case proto::FromReplica::kMessage:
-      // If the target has left, its next owner gets the message with the grant.
-      if (Partition* owner = find_owner(ObjectId{message.message().target()})) {
-        owner->handle_message(message.message());
-      }
+      handle_saved_message(message.message());
       break;
     case proto::FromReplica::kHandoffOrder:
       if (Partition* owner = find_owner(ObjectId{message.handoff_order().object()})) {
@@ -152,12 +149,11 @@ void Session::dispatch_message(proto::FromReplica& message) {
 Instant Session::poll() {
   finish_level_load();
   finish_script_load();
-  // Actions must wait in their partitions, which share the time, slow their clocks and shed load.
-  if (inbox_.has_backlog()) {
-    for (auto& [id, partition] : partitions_) partition.defer_actions();
-  }
+  // Actions must wait in the fair queue, and not in the order of their arrival.
+  if (inbox_.has_backlog()) context_.fair_queue.spend_budget();
   inbox_.poll();
-  Instant deadline = inbox_.has_backlog() ? context_.environment.get_time() : Instant::max();
+  run_turns();
+  Instant deadline = Instant::max();
   for (auto& [id, partition] : partitions_) deadline = std::min(deadline, partition.poll());
   std::erase_if(partitions_, [](const auto& entry) { return entry.second.is_obsolete(); });
   deadline = std::min(deadline, context_.queries.poll(context_.environment.get_time()));
@@ -167,7 +163,10 @@ Instant Session::poll() {
   run_script_slice();
   context_.world_field_versions.flush_request(context_.outbox);
   context_.event_barriers.flush_request(context_.outbox);
-  return deadline;
+  const Instant now = context_.environment.get_time();
+  const bool has_backlog = inbox_.has_backlog() || !context_.fair_queue.is_empty();
+  context_.overload.finish_poll(now, has_backlog, context_.queries.has_player_backlog(now));
+  return has_backlog ? now : deadline;
 }
 
 void Session::add_loads(proto::Heartbeat& heartbeat) const {
@@ -265,6 +264,15 @@ void Session::handle_input(proto::Input& input) {
   }
 }
 
+// If the target has left, its next owner gets the message with the grant.
+void Session::handle_saved_message(const proto::Message& message) {
+  Partition* owner = find_owner(ObjectId{message.target()});
+  if (owner == nullptr) return;
+  const Instant start_time = context_.environment.get_time();
+  owner->handle_message(message);
+  context_.charge_originator(message, start_time);
+}
+
 void Session::handle_target_reply(const proto::TargetReply& reply) {
   if (!context_.targets.handle_reply(reply)) return;
   for (auto& [id, partition] : partitions_) {
@@ -281,6 +289,15 @@ Partition* Session::find_owner(ObjectId id) {
     if (partition.has_object(id)) return &partition;
   }
   return nullptr;
+}
+
+void Session::run_turns() {
+  context_.fair_queue.start_poll();
+  while (const std::optional<ObjectId> character = context_.fair_queue.take_next_player()) {
+    for (auto& [id, partition] : partitions_) {
+      if (partition.run_turn(*character)) break;
+    }
+  }
 }
 
 // Partitions take turns, so a short script is not queued behind a long one.

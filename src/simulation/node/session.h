@@ -53,9 +53,11 @@ class Session {
   void handle_map(const proto::PartitionMap& map);
   void handle_grant(const proto::Grant& grant);
   void handle_input(proto::Input& input);
+  void handle_saved_message(const proto::Message& message);
   void handle_target_reply(const proto::TargetReply& reply);
   Partition& ensure_partition(PartitionId id);
   [[nodiscard]] Partition* find_owner(ObjectId id);
+  void run_turns();
   void run_script_slice();
 
   SessionContext context_;

@@ -134,7 +134,9 @@ Progress MessageSource::run_next_message(ObjectId id) {
     return Progress::idle;
   }
   const proto::Message& message = entry->second;
+  const Instant start_time = context_.environment.get_time();
   const JobResult result = run_message(message);
+  context_.charge_originator(message, start_time);
   if (result == JobResult::waiting) return Progress::waiting;
   if (result == JobResult::postponed) {
     retries_.record_failure(id, get_retry_key(message));

@@ -64,11 +64,6 @@ bool ScriptActionRunner::run_action(ObjectId actor, const proto::Input::Action& 
   if (jobs_.is_blocked(JobType::action, actor)) return false;
   const auto id_count = id_counts_.find(actor);
   if (id_count != id_counts_.end() && id_count->second >= max_actor_id_count) return false;
-  if (jobs_.must_yield()) {
-    defer_actor(actor);
-    return false;
-  }
-  last_actor_ = actor;
   const auto handler = [&](game::Transaction& transaction, script::Host& host) {
     transaction.get_record().set_action_sequence(input.sequence());
     supply_barrier_indexes(context_.event_barriers, barrier_request_number, transaction);
@@ -109,13 +104,13 @@ std::vector<ObjectId> ScriptActionRunner::predict_parties(ObjectId actor, game::
     });
   });
   context_.environment.record_script_instructions(outcome.instruction_count);
-  jobs_.record_spent_time(start_time);
+  context_.fair_queue.charge_player(actor, jobs_.record_spent_time(start_time));
   return std::move(outcome.parties);
 }
 
 void ScriptActionRunner::finish_action(ObjectId actor) {
   jobs_.erase_job(JobType::action, actor);
-  deferred_actors_.erase(actor);
+  resumed_actors_.erase(actor);
 }
 
 void ScriptActionRunner::release_root(ObjectId id) {
@@ -124,27 +119,19 @@ void ScriptActionRunner::release_root(ObjectId id) {
 }
 
 std::vector<ObjectId> ScriptActionRunner::poll_jobs() {
-  // Deferred actors take turns.
-  std::vector<ObjectId> actors(deferred_actors_.begin(), deferred_actors_.end());
-  std::ranges::rotate(actors, std::ranges::upper_bound(actors, last_actor_));
-  deferred_actors_.clear();
-  std::ranges::copy(jobs_.poll_jobs(), std::back_inserter(actors));
+  std::vector<ObjectId> actors = jobs_.poll_jobs();
+  std::ranges::copy(std::exchange(resumed_actors_, {}), std::back_inserter(actors));
   return actors;
 }
 
 Instant ScriptActionRunner::get_poll_time() const {
-  return deferred_actors_.empty() ? jobs_.get_poll_time() : deferral_time_;
+  return resumed_actors_.empty() ? jobs_.get_poll_time() : Instant{};
 }
 
 void ScriptActionRunner::finish_step() {
   for (const auto& [actor, id_count] : std::exchange(id_counts_, {})) {
-    if (id_count >= max_actor_id_count) defer_actor(actor);
+    if (id_count >= max_actor_id_count) resumed_actors_.insert(actor);
   }
-}
-
-void ScriptActionRunner::defer_actor(ObjectId actor) {
-  deferred_actors_.insert(actor);
-  deferral_time_ = context_.environment.get_time();
 }
 
 }  // namespace nimbara::simulation

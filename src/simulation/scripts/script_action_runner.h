@@ -27,7 +27,10 @@ class ScriptActionRunner {
   }
   // Returns whether the actor's waiting action was undone for reading an absent object.
   [[nodiscard]] bool is_awaiting_party(ObjectId actor) const;
-  [[nodiscard]] bool can_predict_parties() const { return !jobs_.must_yield(); }
+  // A prediction spends CPU time to save a round trip, so it yields to every queued action.
+  [[nodiscard]] bool can_predict_parties() const {
+    return !jobs_.must_yield() && context_.fair_queue.is_empty();
+  }
   // Runs a queued action with the loans of `parties`, and undoes it. Returns the roots that it has
   // read, up to the first absent one.
   [[nodiscard]] std::vector<ObjectId> predict_parties(ObjectId actor, game::ParsedAction parsed,
@@ -44,15 +47,12 @@ class ScriptActionRunner {
 
  private:
   [[nodiscard]] bool has_finished_creation(ObjectId actor, bool includes_login) const;
-  void defer_actor(ObjectId actor);
 
   SessionContext& context_;
   PartitionWriter& writer_;
   JobRunner& jobs_;
   const RetrySchedule& retries_;
-  std::set<ObjectId> deferred_actors_;  // Their actions run in the next poll.
-  Instant deferral_time_;
-  ObjectId last_actor_{};
+  std::set<ObjectId> resumed_actors_;  // A step has renewed their budget of ids.
   // By actor: the objects and messages that its actions have created since the last step.
   std::map<ObjectId, std::uint32_t> id_counts_;
 };

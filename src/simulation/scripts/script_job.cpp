@@ -281,8 +281,11 @@ void ScriptJob::submit_query() {
   query.ParseFromString(request->key.second);
   query.set_skips_creation_wait(request->skips_creation_wait);
   submitted_schema_ = conflict_count_ > 0 ? request->creation_schema : std::nullopt;
+  const QueryScheduler::Rank rank{
+      is_background(), is_background() ? 0 : context_.fair_queue.get_result_number(pin_.root),
+      number_};
   submitted_query_ = std::make_unique<QueryScheduler::Request>(
-      context_.queries, query, QueryScheduler::Rank{is_background(), number_},
+      context_.queries, query, rank,
       QueryScheduler::Callbacks{[this] { writer_.flush_transactions(); }, handle_answer_});
 }
 

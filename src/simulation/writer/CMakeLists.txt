@@ -1,3 +1,4 @@
 nimbara_add_library(simulation_writer nimbara_core nimbara_game_actions nimbara_game_space
   nimbara_game_transaction nimbara_index nimbara_log_client nimbara_objects nimbara_protocol
-  nimbara_script_bindings nimbara_script_runtime nimbara_simulation_clock nimbara_simulation_feed)
+  nimbara_script_bindings nimbara_script_runtime nimbara_simulation_admission
+  nimbara_simulation_clock nimbara_simulation_feed)

@@ -18,6 +18,8 @@ constexpr Duration min_retry_interval = 50ms;
 constexpr Duration max_retry_interval = 1s;
 // The handler of a locked root can't use its page.
 constexpr Duration unused_page_timeout = 1s;
+// A source that is silent for longer is unready or unreachable, and not overloaded.
+constexpr Duration max_answer_gap = 500ms;
 constexpr std::size_t max_stalled_key_count = 16'384;
 
 // The leader omits a page that exceeds the estimate, unless that is max_query_page_byte_count.
@@ -74,6 +76,7 @@ void QueryScheduler::handle_reply(proto::IndexReply reply, Instant now) {
     slot.source->entry_byte_count =
         std::max(mean, slot.source->entry_byte_count.value_or(0) * 15 / 16);
   }
+  slot.source->answer_time = now;
   set_deadline(entry->first, now + unused_page_timeout);
   slot.request->page_ = std::move(*reply.mutable_page());
   slot.request->callbacks_.handle_answer();
@@ -101,6 +104,14 @@ Instant QueryScheduler::poll(Instant now) {
   }
   for (auto& [name, source] : sources_) send_queued_requests(source);
   return deadlines_.empty() ? Instant::max() : deadlines_.begin()->first;
+}
+
+bool QueryScheduler::has_player_backlog(Instant now) const {
+  return std::ranges::any_of(sources_, [&](const auto& entry) {
+    const Source& source = entry.second;
+    return !source.queue.empty() && !source.queue.begin()->first.is_background &&
+           now - source.answer_time <= max_answer_gap;
+  });
 }
 
 QueryScheduler::Source& QueryScheduler::get_source(const proto::IndexQuery& query) {

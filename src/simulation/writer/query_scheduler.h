@@ -18,9 +18,10 @@ class QueryScheduler {
   struct Source;
 
  public:
-  // Players' handlers go first, and then the oldest.
+  // Players' handlers go first, and among them that of the player who was served least recently.
   struct Rank {
     bool is_background = false;
+    std::uint64_t result_number = 0;  // As in FairQueue::get_result_number.
     std::uint64_t job_number = 0;
     auto operator<=>(const Rank&) const = default;
   };
@@ -62,6 +63,8 @@ class QueryScheduler {
   void resend_requests();
   // Call it outside any transaction. Returns the time of the next work.
   [[nodiscard]] Instant poll(Instant now);
+  // Returns whether a player's query waits for a slot of a source that is answering.
+  [[nodiscard]] bool has_player_backlog(Instant now) const;
 
  private:
   // An index, the online players, the key directory or a stalled key.
@@ -70,6 +73,7 @@ class QueryScheduler {
     std::size_t slot_count = 0;
     std::size_t byte_count = 0;                   // The maximum size of the replies of those slots.
     std::optional<std::size_t> entry_byte_count;  // A decaying maximum of the recent pages' means.
+    Instant answer_time;                          // Of the latest page.
   };
 
   struct Slot {

@@ -5,6 +5,8 @@
 #include "game/space/terrain.h"
 #include "game/transaction/content.h"
 #include "protocol/codec/world_field_map.h"
+#include "simulation/admission/fair_queue.h"
+#include "simulation/admission/overload_detector.h"
 #include "simulation/clock/world_clock.h"
 #include "simulation/writer/handler_profiler.h"
 #include "simulation/writer/leader_requests.h"
@@ -32,6 +34,8 @@ struct SessionContext {
   std::uint64_t terrain_version = 0;
   game::Content content{definition};  // That of the running scripts.
   ScriptLibrary scripts;
+  FairQueue fair_queue;
+  OverloadDetector overload;
   QueryScheduler queries{outbox};
   std::uint64_t job_count = 0;
   std::set<std::uint32_t> held_counters;  // As in HeldIds.
@@ -62,6 +66,12 @@ struct SessionContext {
   [[nodiscard]] bool observe_directory(const proto::ObserveShard& observation) const {
     return observation.index() == 0 || observation.shard() == definition.shard() ||
            outbox.get_observations()->add_observation(observation);
+  }
+  // Charges the time since `start_time` to the sender of `message`, or to the borrower of its loan.
+  void charge_originator(const proto::Message& message, Instant start_time) {
+    const bool is_target = message.has_loan() != message.is_returned();
+    fair_queue.charge_player(ObjectId{is_target ? message.target() : message.sender()},
+                             environment.get_time() - start_time);
   }
   [[nodiscard]] Duration get_world_time() const {
     return clock.get_world_time(environment.get_time());

@@ -1,0 +1,1 @@
+nimbara_add_library(simulation_admission nimbara_core)
