@@ -3,290 +3,205 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <ranges>
+#include <utility>
 
-#include "protocol/codec/slow_machine.h"
-
-namespace nimbara {
+namespace nimbara::shard {
 namespace {
 
-using shard::log_timing;
+// One round can mislead: the other shard may have returned between two probes.
+constexpr int confirmation_round_count = 2;
+// If both ends of a cut link transferred at once, their successors might be cut off as well.
+constexpr int deferred_round_count = 4;
+// Until then, a transfer in another shard may still lower the number of broken links.
+constexpr int min_stalled_round_count = 4;
+// Rounds repeat every second while a peer is missing.
+constexpr Duration round_lifetime = 3s;
 
-// Smaller differences occur inside one site.
-constexpr Duration min_excess_distance = 10ms;
-constexpr Duration starved_leader_delay = 1s;  // Such a leader polls too rarely for a rating.
-constexpr Duration max_early_successor_lateness = max_successor_lateness / 4;
-constexpr std::size_t min_voter_count = 3;  // The followers need a link to each other.
-constexpr int smoothed_comparison_count = 50;
-constexpr int deviation_factor = 3;
+// Lower is better.
+struct Rank {
+  int missing_role_count = 0;
+  std::size_t broken_link_count = 0;  // To other shards' leaders, in either direction.
+  int unreached_shard_count = 0;      // Counts the shards of which the member reaches no replica.
+  int failed_dialler_count = 0;       // Shards that can't dial the member.
+  auto operator<=>(const Rank&) const = default;
+};
+
+Rank rank_member(const proto::ProbeRequest& request, const std::string& address,
+                 const proto::ProbeReply& reply, const UnreachableReplicas& unreachable_replicas) {
+  Rank rank{.missing_role_count = (reply.has_gateway() ? 0 : 1) + (reply.has_node() ? 0 : 1)};
+  std::set<ShardId> broken_shards;
+  for (int index = 0; index < request.shards_size(); ++index) {
+    if (reply.reachabilities(index) == proto::ProbeReply::REACHABILITY_LEADER) continue;
+    broken_shards.insert(ShardId{request.shards(index)});
+    if (reply.reachabilities(index) == proto::ProbeReply::REACHABILITY_NONE) {
+      ++rank.unreached_shard_count;
+    }
+  }
+  for (const auto& [shard, addresses] : unreachable_replicas) {
+    if (!addresses.contains(address)) continue;
+    broken_shards.insert(shard);
+    ++rank.failed_dialler_count;
+  }
+  rank.broken_link_count = broken_shards.size();
+  return rank;
+}
+
+bool has_all_roles(const proto::ProbeReply& reply, const proto::ProbeReply& reference) {
+  return (reply.has_gateway() || !reference.has_gateway()) &&
+         (reply.has_node() || !reference.has_node());
+}
+
+// Returns whether `reply` repairs links, but only ones that a transfer in a shard with a lower
+// number would repair too.
+bool should_defer_transfer(const ProbeResult& result, const proto::ProbeReply& reply) {
+  bool has_repair = false;
+  for (int index = 0; index < result.request.shards_size(); ++index) {
+    const auto own_reachability = result.own_reply.reachabilities(index);
+    if (reply.reachabilities(index) <= own_reachability) continue;
+    if (own_reachability == proto::ProbeReply::REACHABILITY_NONE ||
+        ShardId{result.request.shards(index)} > result.own_shard) {
+      return false;
+    }
+    has_repair = true;
+  }
+  return has_repair;
+}
+
+// Returns whether `reply` has `reachability` for a shard for which this leader has another.
+bool has_new_reachability(const ProbeResult& result, const proto::ProbeReply& reply,
+                          proto::ProbeReply::Reachability reachability) {
+  for (int index = 0; index < result.request.shards_size(); ++index) {
+    if (reply.reachabilities(index) == reachability &&
+        result.own_reply.reachabilities(index) != reachability) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Returns nothing unless a follower shows that a missing leader exists.
+std::vector<std::string> collect_random_candidates(const ProbeResult& result) {
+  bool has_cut_link = false;
+  std::vector<std::string> addresses;
+  std::vector<std::string> repairing_addresses;
+  for (const auto& [address, reply] : result.follower_replies) {
+    const bool repairs_link =
+        has_new_reachability(result, reply, proto::ProbeReply::REACHABILITY_LEADER);
+    has_cut_link |= repairs_link;
+    if (!has_all_roles(reply, result.own_reply) ||
+        has_new_reachability(result, reply, proto::ProbeReply::REACHABILITY_NONE)) {
+      continue;
+    }
+    (repairs_link ? repairing_addresses : addresses).push_back(address);
+  }
+  // Without a follower that repairs the link, both of its ends must transfer.
+  return has_cut_link && repairing_addresses.empty() ? addresses : repairing_addresses;
+}
 
 }  // namespace
 
-LeaderSelector::LeaderSelector(Environment& environment, raft::Node& node, std::string address,
-                               LinkProber::SendProbe send_probe,
-                               std::function<Duration(Instant)> get_stage_lateness,
-                               std::function<shard::PeerDistance(Instant)> measure_distance)
-    : environment_(environment),
-      node_(node),
-      address_(std::move(address)),
-      prober_(environment, std::move(send_probe)),
-      get_stage_lateness_(std::move(get_stage_lateness)),
-      measure_distance_(std::move(measure_distance)) {}
-
-void LeaderSelector::handle_probe(const std::string& address, const proto::LinkProbe& probe) {
-  const auto voter = voters_.find(address);
-  if (voter == voters_.end()) return;
-  const Instant now = environment_.get_time();
-  prober_.handle_probe(address, probe, now);
-  voter->second.report = probe;
-  voter->second.report_time = now;
-  if (Term{probe.transfer().term()} > transfer_term_) adopt_transfer(probe.transfer(), now);
-  if (probe.starved_term() != 0 && Term{probe.starved_term()} == node_.get_status().term &&
-      probe.is_candidate() && !lacks_peers(voter->second, now)) {
-    std::ignore = node_.transfer_leadership(raft::Successor::most_advanced_then_resign, address);
-  }
+bool has_more_roles(const proto::ProbeReply& follower, const proto::ProbeReply& leader) {
+  return has_all_roles(follower, leader) && !has_all_roles(leader, follower);
 }
 
-void LeaderSelector::handle_cpu_wait(const std::string& address, Duration cpu_wait, Instant now) {
-  const auto voter = voters_.find(address);
-  if (voter == voters_.end()) return;
-  if (!voter->second.starvation.has_recent_wait(now)) voter->second.first_wait_time = now;
-  voter->second.starvation.record_cpu_wait(now, cpu_wait);
-  if (address != node_.get_leader_address() || !voter->second.starvation.is_starved(now)) return;
-  rotation_.record_slow_leader(node_.get_status().term, starved_leader_delay, now);
-  if (rotation_.is_replacement_futile(starved_leader_delay) ||
-      !has_unstarved_candidate(now, now - voter->second.first_wait_time)) {
-    return;
-  }
-  if (const Term term = node_.get_status().term; term != starved_term_) {
-    if (starvation_backoff_.is_holding(now)) return;
-    starvation_backoff_.start_hold(now, starvation_backoff_.get_next_hold(now));
-    starved_term_ = term;
-    spdlog::warn("the leader {} waits for a CPU, and another voter does not; starting an election",
-                 address);
-  }
-  if (needs_leader_vote(now)) return report_.set_starved_term(to_number(starved_term_));
-  node_.suspect_leader(now);
-}
-
-Instant LeaderSelector::poll(LogIndex applied_index) {
-  const Instant now = environment_.get_time();
-  const Instant deadline = prober_.poll(report_, now);
-  if (now < comparison_time_) return deadline;
-  if (now - comparison_time_ >= log_timing.comparison_interval) late_comparison_time_ = now;
-  comparison_time_ = now + log_timing.comparison_interval;
-  const raft::Status status = node_.get_status();
-  update_voters();
-  if (voters_.empty()) return deadline;
-  update_report(status, applied_index, now);
-  compare_distances(now);
-  const std::vector<Rating> ratings = rank_voters(now);
-  compare_voters(ratings, now);
-  if (status.can_propose && voters_.at(address_).detector.should_move_work() &&
-      !transfer_backoff_.is_holding(now)) {
-    transfer_leadership(ratings, status.term, now);
-  }
-  return deadline;
-}
-
-void LeaderSelector::suspend_candidacy() {
-  const Instant now = environment_.get_time();
-  report_.set_is_candidate(false);
-  if (candidacy_backoff_.is_holding(now)) return;
-  candidacy_backoff_.start_hold(now, candidacy_backoff_.get_next_hold(now));
-}
-
-void LeaderSelector::describe_slow_machines(proto::Status& status) const {
-  for (const auto& [address, voter] : voters_) {
-    if (voter.description) *status.add_slow_machines() = *voter.description;
-  }
-}
-
-void LeaderSelector::update_voters() {
-  std::vector<std::string> addresses;
-  for (const raft::Member& member : node_.get_membership()) {
-    if (member.is_voter) addresses.push_back(member.address);
-  }
-  if (addresses.size() < min_voter_count || std::ranges::count(addresses, address_) == 0) {
-    addresses.clear();
-  }
-  std::erase_if(voters_,
-                [&](const auto& entry) { return std::ranges::count(addresses, entry.first) == 0; });
-  for (const std::string& address : addresses) voters_.try_emplace(address);
-  std::erase(addresses, address_);
-  prober_.set_peers(addresses);
-}
-
-// A replica with a slow disk, or with a backlog to apply, would make the transfer slow.
-void LeaderSelector::update_report(const raft::Status& status, LogIndex applied_index,
-                                   Instant now) {
-  const raft::Status earlier_status = std::exchange(compared_status_, status);
-  report_.set_is_candidate(status.is_verified && !candidacy_backoff_.is_holding(now) &&
-                           status.synced_index >= earlier_status.last_index &&
-                           applied_index >= earlier_status.commit_index);
-  report_.set_lateness_us(
-      to_microseconds(std::max(prober_.get_lateness(), get_stage_lateness_(now))));
-  const shard::PeerDistance distance = measure_distance_(now);
-  report_.set_peer_distance_us(to_microseconds(distance.round_trip_sum));
-  report_.set_peer_role_count(distance.role_count);
-  report_.clear_quorum_delay_us();
-  if (const std::optional<Duration> delay = prober_.get_quorum_delay(now)) {
-    report_.set_quorum_delay_us(to_microseconds(*delay));
-  }
-  if (now >= announcement_end_time_) report_.clear_transfer();
-  if (const auto leader = voters_.find(node_.get_leader_address());
-      leader == voters_.end() || !leader->second.starvation.has_recent_wait(now)) {
-    report_.clear_starved_term();
-  }
-  Voter& self = voters_.at(address_);
-  self.report = report_;
-  self.report_time = now;
-}
-
-bool LeaderSelector::lacks_peers(const Voter& voter, Instant now) const {
-  return std::ranges::any_of(std::views::values(voters_), [&](const Voter& other) {
-    return other.report.peer_role_count() > voter.report.peer_role_count() &&
-           now - other.report_time <= log_timing.voter_report_timeout;
-  });
-}
-
-// A voter that lacks the gateways or the nodes has no distance, and is not near them.
-void LeaderSelector::compare_distances(Instant now) {
-  const auto get_distance = [&](const Voter& voter) -> Duration {
-    return lacks_peers(voter, now) ? 0us : 1us * voter.report.peer_distance_us();
-  };
-  Duration min_distance = Duration::max();
-  Duration max_distance{};
-  for (const auto& [address, voter] : voters_) {
-    const Duration distance = get_distance(voter);
-    if (distance == Duration{} || now - voter.report_time > log_timing.voter_report_timeout)
-      continue;
-    min_distance = std::min(min_distance, distance);
-    max_distance = std::max(max_distance, distance);
-  }
-  for (auto& [address, voter] : voters_) {
-    const Duration distance = get_distance(voter);
-    const Duration excess = (distance == Duration{} ? max_distance : distance) - min_distance;
-    if (excess < min_excess_distance) voter.near_time = now;
-    voter.excess_distance = now - voter.near_time < log_timing.distance_onset ? Duration{} : excess;
-  }
-}
-
-std::vector<LeaderSelector::Rating> LeaderSelector::rank_voters(Instant now) const {
-  std::vector<Rating> ratings;
-  for (const auto& [address, voter] : voters_) {
-    if (!voter.report.has_quorum_delay_us() ||
-        now - voter.report_time > log_timing.voter_report_timeout)
-      continue;
-    ratings.push_back({1us * voter.report.quorum_delay_us() + 1us * voter.report.lateness_us() +
-                           voter.excess_distance,
-                       address});
-  }
-  std::ranges::sort(ratings);
-  return ratings;
-}
-
-// A voter without a rating has too few samples of its lateness. The tail of a starved voter dips
-// below the limit by chance, so it must have stayed there.
-bool LeaderSelector::has_unstarved_candidate(Instant now, Duration starvation_duration) const {
-  const Duration max_lateness = starvation_duration < log_timing.full_tail_duration
-                                    ? max_early_successor_lateness
-                                    : max_successor_lateness;
-  // Then the round trip to a majority has too few samples, and no voter has a rating.
-  if (needs_leader_vote(now)) {
-    return voters_.contains(address_) && is_unstarved(voters_.at(address_), now, max_lateness) &&
-           now - comparison_time_ < log_timing.comparison_interval &&
-           now - late_comparison_time_ >= log_timing.full_tail_duration;
-  }
-  return std::ranges::any_of(rank_voters(now), [&](const Rating& rating) {
-    return is_unstarved(voters_.at(rating.address), now, max_lateness);
-  });
-}
-
-bool LeaderSelector::needs_leader_vote(Instant now) const {
-  const auto running_count = std::ranges::count_if(voters_, [&](const auto& entry) {
-    return entry.first != node_.get_leader_address() &&
-           now - entry.second.report_time <= log_timing.voter_report_timeout;
-  });
-  return 2 * running_count <= std::ssize(voters_);
-}
-
-bool LeaderSelector::is_unstarved(const Voter& voter, Instant now, Duration max_lateness) const {
-  return voter.report.is_candidate() && !voter.starvation.has_recent_wait(now) &&
-         1us * voter.report.lateness_us() <= max_lateness &&
-         now - voter.late_report_time >= log_timing.full_tail_duration;
-}
-
-// When every machine has random stalls, one of them is the fastest by chance. The reference is
-// therefore the upper end of the range in which the fastest has recently been.
-void LeaderSelector::compare_voters(const std::vector<Rating>& ratings, Instant now) {
-  Duration peer_delay{};
-  if (!ratings.empty()) {
-    const Duration best_delay = ratings.front().delay;
-    const Duration error = best_delay - best_delay_mean_.value_or(best_delay);
-    best_delay_mean_ = best_delay_mean_.value_or(best_delay) + error / smoothed_comparison_count;
-    best_delay_deviation_ +=
-        (std::chrono::abs(error) - best_delay_deviation_) / smoothed_comparison_count;
-    peer_delay = *best_delay_mean_ + deviation_factor * std::max(best_delay_deviation_, error);
-  }
-  for (auto& [address, voter] : voters_) {
-    if (1us * voter.report.lateness_us() > max_successor_lateness)
-      voter.late_report_time = voter.report_time;
-    const auto rating = std::ranges::find(ratings, address, &Rating::address);
-    const Duration delay = rating == ratings.end() ? peer_delay : rating->delay;
-    voter.detector.compare_delays(now, delay, peer_delay);
-    const bool is_leader = address == node_.get_leader_address();
-    if (is_leader && voter.detector.is_slow())
-      rotation_.record_slow_leader(compared_status_.term, delay, now);
-    // A follower at another site than the nodes is no slow machine.
-    if (voter.detector.should_move_work() &&
-        (is_leader || voter.excess_distance == Duration{} ||
-         1us * voter.report.lateness_us() > max_successor_lateness)) {
-      proto::SlowMachine& machine =
-          voter.description ? *voter.description : voter.description.emplace();
-      machine.set_role(proto::SlowMachine::ROLE_REPLICA);
-      machine.set_name(address);
-      machine.set_delay_us(to_microseconds(delay));
-      machine.set_peer_delay_us(to_microseconds(peer_delay));
-      machine.set_lateness_us(voter.report.lateness_us());
-    } else if ((!voter.detector.is_slow() || voter.excess_distance > Duration{}) &&
-               now >= voter.min_description_end_time) {
-      voter.description.reset();
-    }
-  }
+void LeaderSelector::handle_round(const ProbeResult& result,
+                                  const UnreachableReplicas& unreachable_replicas, Instant now) {
+  if (std::optional<std::string> address = select_successor(result, unreachable_replicas, now))
+    transfer_ = {LeadershipTransfer::Cause::reachability, std::move(*address)};
 }
 
 // The successor is nearer to the fastest voter, which may be no candidate, than to this leader.
-void LeaderSelector::transfer_leadership(const std::vector<Rating>& ratings, Term term,
-                                         Instant now) {
-  const proto::SlowMachine& self = *voters_.at(address_).description;
-  if (rotation_.is_replacement_futile(1us * self.delay_us())) return;
-  for (const auto& [delay, address] : ratings) {
-    if (2 * delay >= ratings.front().delay + 1us * self.delay_us()) return;
-    const Voter& successor = voters_.at(address);
-    if (!successor.report.is_candidate() || lacks_peers(successor, now) ||
-        !node_.transfer_leadership(raft::Successor::most_advanced, address)) {
-      continue;
-    }
-    proto::SlowLeaderTransfer& transfer = *report_.mutable_transfer();
-    transfer.set_term(to_number(term));
-    transfer.set_hold_ms(transfer_backoff_.get_next_hold(now) / 1ms);
-    *transfer.mutable_leader() = self;
-    transfer.mutable_leader()->set_action("leadership transfer to " + address);
-    spdlog::warn("{}", describe_slow_machine(transfer.leader()));
-    announcement_end_time_ = now + log_timing.transfer_announcement;
-    return adopt_transfer(transfer, now);
+void LeaderSelector::handle_comparison(VoterComparison comparison, Instant now) {
+  ratings_ = std::move(comparison.ratings);
+  std::erase_if(exclusion_end_times_, [&](const auto& entry) { return now >= entry.second; });
+  if (!comparison.slow_leader_delay || transfer_) return;
+  for (const auto& [delay, address, is_candidate] : ratings_) {
+    if (2 * delay >= ratings_.front().delay + *comparison.slow_leader_delay) return;
+    if (!is_candidate || exclusion_end_times_.contains(address)) continue;
+    transfer_ = {LeadershipTransfer::Cause::delay, address};
+    return;
   }
 }
 
-void LeaderSelector::adopt_transfer(const proto::SlowLeaderTransfer& transfer, Instant now) {
-  transfer_term_ = Term{transfer.term()};
-  transfer_backoff_.start_hold(now, 1ms * transfer.hold_ms());
-  const auto voter = voters_.find(transfer.leader().name());
-  if (voter == voters_.end()) return;
-  rotation_.record_slow_leader(transfer_term_, 1us * transfer.leader().delay_us(), now);
-  voter->second.description = transfer.leader();
-  voter->second.min_description_end_time = now + log_timing.transfer_announcement;
+Duration LeaderSelector::get_candidate_delay(const std::string& address) const {
+  const auto rating = std::ranges::find(ratings_, address, &VoterRating::address);
+  return rating != ratings_.end() && rating->is_candidate ? rating->delay : Duration::max();
 }
 
-}  // namespace nimbara
+std::optional<std::string> LeaderSelector::select_successor(
+    const ProbeResult& result, const UnreachableReplicas& unreachable_replicas, Instant now) {
+  const Rank own_rank =
+      rank_member(result.request, result.leader_address, result.own_reply, unreachable_replicas);
+  // Raft also runs on the connections that the followers dial, and a successor can probe again.
+  const bool reaches_no_shard = own_rank.unreached_shard_count > 0 &&
+                                own_rank.unreached_shard_count == result.request.shards_size();
+  const bool is_unanswered =
+      (own_rank.missing_role_count > 0 || reaches_no_shard) && !result.has_reached_follower;
+  unanswered_round_count_ = is_unanswered ? unanswered_round_count_ + 1 : 0;
+  if (unanswered_round_count_ >= confirmation_round_count && !exchange_backoff_.is_holding(now)) {
+    spdlog::warn(
+        "this leader lacks gateways, simulation nodes or other shards and can't dial any follower; "
+        "requesting a leadership transfer");
+    exchange_backoff_.start_hold(now, exchange_backoff_.get_next_hold(now));
+    unanswered_round_count_ = 0;
+    return "";
+  }
+  // Its only gain rests on reports, which the other shards' new leaders forget.
+  const auto is_exchange = [&](Rank rank) {
+    rank.failed_dialler_count = own_rank.failed_dialler_count;
+    return rank == own_rank;
+  };
+  std::map<std::string, int> earlier_counts = std::exchange(round_counts_, {});
+  std::optional<std::string> successor;
+  Rank best_rank = own_rank;
+  for (const auto& [address, reply] : result.follower_replies) {
+    const Rank rank = rank_member(result.request, address, reply, unreachable_replicas);
+    exclusion_end_times_[address] = rank > own_rank ? now + round_lifetime : now;
+    if (rank >= own_rank || !has_all_roles(reply, result.own_reply) ||
+        (is_exchange(rank) && exchange_backoff_.is_holding(now))) {
+      continue;
+    }
+    const int round_count = round_counts_[address] = earlier_counts[address] + 1;
+    const int required_count =
+        should_defer_transfer(result, reply) ? deferred_round_count : confirmation_round_count;
+    const bool is_better = !successor || std::pair{rank, get_candidate_delay(address)} <
+                                             std::pair{best_rank, get_candidate_delay(*successor)};
+    if (is_better && (round_count >= required_count || has_more_roles(reply, result.own_reply))) {
+      best_rank = rank;
+      successor = address;
+    }
+  }
+  if (round_counts_.empty()) return select_random_successor(result, now);
+  if (!successor) return std::nullopt;
+  spdlog::warn(
+      "replica {} is connected to {} that this leader is not; requesting a leadership transfer",
+      *successor,
+      best_rank.missing_role_count < own_rank.missing_role_count ? "gateways or simulation nodes"
+                                                                 : "other shards");
+  if (is_exchange(best_rank)) {
+    exchange_backoff_.start_hold(now, exchange_backoff_.get_next_hold(now));
+  }
+  clear_candidates();
+  return successor;
+}
+
+std::optional<std::string> LeaderSelector::select_random_successor(const ProbeResult& result,
+                                                                   Instant now) {
+  const std::vector<std::string> addresses = collect_random_candidates(result);
+  stalled_round_count_ = addresses.empty() ? 0 : stalled_round_count_ + 1;
+  // The random delay keeps both ends of a link from always transferring at once.
+  if (stalled_round_count_ < min_stalled_round_count || random_backoff_.is_holding(now) ||
+      environment_.draw_random_number() % 2 == 0) {
+    return std::nullopt;
+  }
+  const std::string& successor = addresses[environment_.draw_random_number() % addresses.size()];
+  spdlog::warn(
+      "no member reaches the leaders of all other shards; requesting a leadership transfer to "
+      "replica {}",
+      successor);
+  random_backoff_.start_hold(now, random_backoff_.get_next_hold(now));
+  clear_candidates();
+  return successor;
+}
+
+}  // namespace nimbara::shard

@@ -1,94 +1,103 @@
-// Moves the leadership from a slow replica to the one that would commit and feed soonest.
+// Decides whether a follower would serve better than the leader, by one ranking: first what it
+// reaches, from the rounds of ShardProber, and then its delay, from VoterMonitor.
 #pragma once
 
+#include <map>
+#include <optional>
+#include <set>
+#include <utility>
+#include <vector>
+
 #include "core/backoff.h"
-#include "core/slowness_detector.h"
-#include "core/starvation_detector.h"
-#include "log/failover/distance_meter.h"
-#include "log/failover/link_prober.h"
-#include "log/failover/rotation_detector.h"
-#include "raft/raft.h"
+#include "core/ids.h"
+#include "core/process.h"
+#include "protocol/peer.pb.h"
 
-namespace nimbara {
+namespace nimbara::shard {
 
-// A voter's delay is its round trip to the nearest majority, plus its lateness, plus how much
-// farther it is from the gateways and nodes than the nearest voter. Every voter compares all of
-// them, so a new leader continues where its predecessor stopped.
-class LeaderSelector {
- public:
-  // `get_stage_lateness` returns how long the leader's other threads wait for a CPU.
-  // `measure_distance` is that of DistanceMeter.
-  LeaderSelector(Environment& environment, raft::Node& node, std::string address,
-                 LinkProber::SendProbe send_probe,
-                 std::function<Duration(Instant)> get_stage_lateness,
-                 std::function<shard::PeerDistance(Instant)> measure_distance);
-
-  void handle_probe(const std::string& address, const proto::LinkProbe& probe);
-  // For each busy notice. It starts an election if the leader is too starved to start a transfer.
-  void handle_cpu_wait(const std::string& address, Duration cpu_wait, Instant now);
-  // Call it first in each Process::poll. It may start a leadership transfer.
-  [[nodiscard]] Instant poll(LogIndex applied_index);
-  // Call it when this replica gives up the leadership for another reason than its speed.
-  void suspend_candidacy();
-  void describe_slow_machines(proto::Status& status) const;
-
- private:
-  struct Voter {
-    proto::LinkProbe report;  // The latest.
-    Instant report_time;
-    // The reference of compare_voters already includes the noise.
-    SlownessDetector detector{{.ratio = 1.4, .margin = 2ms}};
-    std::optional<proto::SlowMachine> description;  // While it is slow.
-    Instant min_description_end_time;
-    StarvationDetector starvation;
-    Instant late_report_time;  // The time of the latest report above max_successor_lateness.
-    Instant first_wait_time;   // The start of the waits that `starvation` still counts.
-    Duration excess_distance{};
-    Instant near_time;  // When no voter was last clearly nearer.
-  };
-  struct Rating {
-    Duration delay{};
-    std::string address;
-    auto operator<=>(const Rating&) const = default;
-  };
-
-  void update_voters();
-  void update_report(const raft::Status& status, LogIndex applied_index, Instant now);
-  // Returns whether another voter has gateways or nodes that `voter` lacks.
-  [[nodiscard]] bool lacks_peers(const Voter& voter, Instant now) const;
-  void compare_distances(Instant now);
-  // Returns the voters with a current delay, fastest first.
-  [[nodiscard]] std::vector<Rating> rank_voters(Instant now) const;
-  [[nodiscard]] bool has_unstarved_candidate(Instant now, Duration starvation_duration) const;
-  // Returns whether the voters other than the leader are too few for an election.
-  [[nodiscard]] bool needs_leader_vote(Instant now) const;
-  [[nodiscard]] bool is_unstarved(const Voter& voter, Instant now, Duration max_lateness) const;
-  void compare_voters(const std::vector<Rating>& ratings, Instant now);
-  void transfer_leadership(const std::vector<Rating>& ratings, Term term, Instant now);
-  void adopt_transfer(const proto::SlowLeaderTransfer& transfer, Instant now);
-
-  Environment& environment_;
-  raft::Node& node_;
-  std::string address_;
-  LinkProber prober_;
-  std::function<Duration(Instant)> get_stage_lateness_;
-  std::function<shard::PeerDistance(Instant)> measure_distance_;
-  std::map<std::string, Voter> voters_;  // Empty unless this replica is one of at least three.
-  proto::LinkProbe report_;
-  Instant comparison_time_;
-  Instant late_comparison_time_;  // The time of the latest that was a whole interval late.
-  raft::Status compared_status_;  // At the previous comparison.
-  // The mean of the fastest voter's delay, smoothed.
-  std::optional<Duration> best_delay_mean_;
-  Duration best_delay_deviation_{};
-  Term transfer_term_{};
-  Instant announcement_end_time_;
-  Backoff transfer_backoff_{2s, 10min, 20s};
-  Backoff candidacy_backoff_{1min, 1h, 10min};
-  Backoff starvation_backoff_ = make_starvation_backoff();
-  RotationDetector rotation_;
-  // The term of the latest leader that this replica has suspected for starvation.
-  Term starved_term_{};
+struct ProbeResult {
+  ShardId own_shard{};
+  proto::ProbeRequest request;
+  std::string leader_address;
+  proto::ProbeReply own_reply;
+  std::map<std::string, proto::ProbeReply> follower_replies;  // By address.
+  bool has_reached_follower = false;                          // A dial to one has succeeded.
 };
 
-}  // namespace nimbara
+struct VoterRating {
+  Duration delay{};
+  std::string address;
+  bool is_candidate = false;  // It has caught up, gets a CPU, and lacks no role that another has.
+  auto operator<=>(const VoterRating&) const = default;
+};
+
+struct VoterComparison {
+  std::vector<VoterRating> ratings;  // Fastest first.
+  // Present while this replica leads, has been slow for long enough, and may transfer for that.
+  std::optional<Duration> slow_leader_delay;
+};
+
+struct LeadershipTransfer {
+  enum class Cause : std::uint8_t { reachability, delay };
+  Cause cause = Cause::reachability;
+  std::string address;  // If it is empty, the next member.
+};
+
+// For each reporting shard, the members of this shard that it can't dial.
+using UnreachableReplicas = std::map<ShardId, std::set<std::string>>;
+
+// Returns whether `follower` has gateways or nodes while `leader` has none, and not vice versa.
+[[nodiscard]] bool has_more_roles(const proto::ProbeReply& follower,
+                                  const proto::ProbeReply& leader);
+
+// Without gateways or without nodes the whole district stands still, so they count first. Then the
+// fewest broken links to other shards' leaders win. Such a transfer lowers the number of broken
+// links in the city, unless the successor has an inbound cut that is not reported yet. A peer that
+// is down is missing for every member, and causes no transfer.
+//
+// In a local minimum, a random follower that repairs one link takes over although it breaks others,
+// which their other ends may then repair. Those transfers have a backoff.
+//
+// The delay decides among equals. A slow leader transfers to no follower that reaches less.
+class LeaderSelector {
+ public:
+  explicit LeaderSelector(Environment& environment) : environment_(environment) {}
+
+  void handle_round(const ProbeResult& result, const UnreachableReplicas& unreachable_replicas,
+                    Instant now);
+  void handle_comparison(VoterComparison comparison, Instant now);
+  // Returns the transfer that one of those two calls has decided.
+  [[nodiscard]] std::optional<LeadershipTransfer> take_transfer() {
+    return std::exchange(transfer_, std::nullopt);
+  }
+  // Returns whether a transfer follows if further rounds have the result of the last one.
+  [[nodiscard]] bool needs_confirmation(Instant now) const {
+    return !round_counts_.empty() || (stalled_round_count_ > 0 && !random_backoff_.is_holding(now));
+  }
+  void clear_candidates() {
+    round_counts_.clear();
+    stalled_round_count_ = 0;
+  }
+
+ private:
+  [[nodiscard]] std::optional<std::string> select_successor(
+      const ProbeResult& result, const UnreachableReplicas& unreachable_replicas, Instant now);
+  // Returns Duration::max() for a voter that is no candidate.
+  [[nodiscard]] Duration get_candidate_delay(const std::string& address) const;
+  [[nodiscard]] std::optional<std::string> select_random_successor(const ProbeResult& result,
+                                                                   Instant now);
+
+  Environment& environment_;
+  std::optional<LeadershipTransfer> transfer_;
+  std::vector<VoterRating> ratings_;
+  // The followers that have reached less than this leader in a round, until when that counts.
+  std::map<std::string, Instant> exclusion_end_times_;
+  int stalled_round_count_ = 0;  // Consecutive ones in a local minimum.
+  Backoff random_backoff_{10s, 5min, 5min};
+  std::map<std::string, int> round_counts_;  // Consecutive rounds in which a follower was better.
+  int unanswered_round_count_ = 0;  // Consecutive ones with missing peers and without a follower.
+  // For transfers that exchange one broken link for another, which its other end may repair.
+  Backoff exchange_backoff_{10s, 5min, 5min};
+};
+
+}  // namespace nimbara::shard

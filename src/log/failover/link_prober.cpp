@@ -65,7 +65,7 @@ Instant LinkProber::poll(const proto::LinkProbe& report, Instant now) {
     const bool is_rate_high = probe.needs_high_rate() || now < request_expiry_time_;
     probe_time_ = is_rate_high ? now + high_rate_probe_interval : sample_time;
   }
-  return std::min(probe_time_, sample_time);
+  return std::min({probe_time_, sample_time, cpu_waits_.poll(now, monitor_.get_recent_work())});
 }
 
 std::optional<Duration> LinkProber::get_quorum_delay(Instant now) const {

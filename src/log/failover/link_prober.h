@@ -4,6 +4,7 @@
 #include <map>
 
 #include "core/lateness_monitor.h"
+#include "log/failover/cpu_wait_meter.h"
 #include "protocol/replica.pb.h"
 
 namespace nimbara {
@@ -25,6 +26,7 @@ class LinkProber {
   // Returns the tail of the round trip to the nearest majority, or nullopt if too few peers answer.
   [[nodiscard]] std::optional<Duration> get_quorum_delay(Instant now) const;
   [[nodiscard]] Duration get_lateness() const { return monitor_.get_lateness(); }
+  [[nodiscard]] double get_cpu_wait_share() const { return cpu_waits_.get_wait_share(); }
 
  private:
   struct Link {
@@ -38,6 +40,7 @@ class LinkProber {
 
   SendProbe send_probe_;
   LatenessMonitor monitor_;
+  CpuWaitMeter cpu_waits_;
   std::map<std::string, Link> links_;
   Instant probe_time_;
   Instant stall_expiry_time_;    // The expiry of the last stall that this replica has seen.

@@ -3,7 +3,7 @@
 namespace nimbara::shard {
 
 void PeerLossMonitor::start_leadership() {
-  successor_selector_.clear_candidates();
+  selector_.clear_candidates();
   for (const Role role : {Role::gateway, Role::simulation}) {
     absence_detector_.restart_timeout(role, environment_.get_time());
   }
@@ -26,11 +26,10 @@ void PeerLossMonitor::evaluate_probe(ShardLinks& links) {
   for (const auto& [address, reply] : result->follower_replies) {
     for (const std::string& ping : reply.pings()) links.handle_forwarded_ping(ping);
   }
-  successor_ = successor_selector_.select_successor(
-      *result, links.get_monitor().collect_unreachable_replicas(result->leader_address),
-      environment_.get_time());
-  if (successor_selector_.needs_confirmation(environment_.get_time()))
-    prober_.skip_round_interval();
+  selector_.handle_round(*result,
+                         links.get_monitor().collect_unreachable_replicas(result->leader_address),
+                         environment_.get_time());
+  if (selector_.needs_confirmation(environment_.get_time())) prober_.skip_round_interval();
   next_reachability_check_time_ = {};
 }
 
@@ -57,7 +56,7 @@ void PeerLossMonitor::probe_missing_peers(const ShardLinks& links, Instant now) 
   const MissingPeers missing{.lacks_gateways = absence_detector_.is_absent(Role::gateway, now),
                              .lacks_nodes = absence_detector_.is_absent(Role::simulation, now),
                              .lacks_shards = !shards.empty()};
-  if (shards.empty()) successor_selector_.clear_candidates();
+  if (shards.empty()) selector_.clear_candidates();
   if (follower_addresses.empty() || !prober_.should_start_round(missing)) return;
   if (!shards.empty()) std::ranges::copy(links.collect_linked_shards(), std::back_inserter(shards));
   prober_.start_round(*authority_.get_metadata().definition, missing, shards, follower_addresses,

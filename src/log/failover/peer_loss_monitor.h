@@ -20,9 +20,7 @@ class PeerLossMonitor {
   void record_contact(Role role);
   // Call it in each poll of a leader.
   void poll(ShardLinks& links, Instant now);
-  [[nodiscard]] std::optional<std::string> take_successor() {
-    return std::exchange(successor_, std::nullopt);
-  }
+  [[nodiscard]] LeaderSelector& get_selector() { return selector_; }
 
  private:
   void evaluate_probe(ShardLinks& links);
@@ -33,8 +31,7 @@ class PeerLossMonitor {
   const RecordLog& log_;
   ShardProber& prober_;
   PeerAbsenceDetector absence_detector_;
-  SuccessorSelector successor_selector_{environment_};
-  std::optional<std::string> successor_;
+  LeaderSelector selector_{environment_};
   // Since the last poll. The time that the leader spends on other events is no absence.
   bool has_gateway_contact_ = false;
   bool has_node_contact_ = false;

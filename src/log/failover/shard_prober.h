@@ -5,7 +5,7 @@
 #include <map>
 #include <optional>
 
-#include "log/failover/successor_selector.h"
+#include "log/failover/leader_selector.h"
 #include "log/peers/peer_table.h"
 
 namespace nimbara::shard {

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "log/export/log_stream_server.h"
-#include "log/failover/leader_selector.h"
+#include "log/failover/voter_monitor.h"
 #include "log/peers/message_arena.h"
 #include "log/replica/apply_pacer.h"
 #include "log/replica/replica_peers.h"
@@ -89,9 +89,9 @@ class ReplicaProcess::Implementation final : public RecordLog {
               identity_.cluster_id = cluster_id;
               committer_.store_identity(identity_);
             },
-            std::bind_front(&LeaderSelector::handle_probe, &selector_),
-            std::bind_front(&LeaderSelector::handle_cpu_wait, &selector_)),
-        selector_(
+            std::bind_front(&VoterMonitor::handle_probe, &voters_),
+            std::bind_front(&VoterMonitor::handle_cpu_wait, &voters_)),
+        voters_(
             environment, node_, options_.address,
             std::bind_front(&ReplicaPeers::send_probe, &peers_),
             [this](Instant now) { return service_.get_stage_lateness(now); },
@@ -137,7 +137,7 @@ class ReplicaProcess::Implementation final : public RecordLog {
       replica.set_match_index(to_number(member.match_index));
     }
     status.set_is_checkpoint_in_progress(checkpointer_.is_checkpoint_in_progress());
-    selector_.describe_slow_machines(status);
+    voters_.describe_slow_machines(status);
   }
 
   proto::RemoveReplicaReply remove_replica(const std::string& address) override {
@@ -174,15 +174,11 @@ class ReplicaProcess::Implementation final : public RecordLog {
   // Raft and apply precede the service's requests. Each Effects has a bounded amount of entries, so
   // a long replay alternates with them and with other events.
   [[nodiscard]] Instant poll() {
-    const Instant selector_deadline = selector_.poll(get_applied_index());
+    const Instant voters_deadline = voters_.poll(get_applied_index());
     const Instant peers_deadline = peers_.poll();
     Instant raft_deadline = execute_effects();
     Instant service_deadline = service_.poll();
-    const std::optional<std::string> successor = service_.take_successor();
-    const bool is_transferring =
-        successor ? node_.transfer_leadership(raft::Successor::next_member, *successor)
-                  : replace_stalled_leader();
-    if (is_transferring) selector_.suspend_candidacy();
+    const bool is_transferring = start_transfer();
     if (has_new_proposal_ || is_transferring) {
       const LogIndex applied_index = get_applied_index();
       const bool was_leader = leadership_.is_leader;
@@ -193,15 +189,31 @@ class ReplicaProcess::Implementation final : public RecordLog {
       }
     }
     prepare_exit();
-    return std::min({selector_deadline, peers_deadline, raft_deadline, service_deadline,
+    return std::min({voters_deadline, peers_deadline, raft_deadline, service_deadline,
                      stream_server_.poll(), shutdown_deadline_.value_or(Instant::max())});
   }
 
-  // Returns whether it has started a leadership transfer.
+  // Both return whether they have started a leadership transfer.
+  [[nodiscard]] bool start_transfer() {
+    shard::LeaderSelector& selector = service_.get_leader_selector();
+    if (std::optional<shard::VoterComparison> comparison = voters_.take_comparison())
+      selector.handle_comparison(std::move(*comparison), environment_.get_time());
+    const std::optional<shard::LeadershipTransfer> transfer = selector.take_transfer();
+    if (!transfer) return replace_stalled_leader();
+    const bool is_slow = transfer->cause == shard::LeadershipTransfer::Cause::delay;
+    if (!node_.transfer_leadership(
+            is_slow ? raft::Successor::most_advanced : raft::Successor::next_member,
+            transfer->address)) {
+      return replace_stalled_leader();
+    }
+    is_slow ? voters_.announce_transfer(transfer->address) : voters_.suspend_candidacy();
+    return true;
+  }
+
   [[nodiscard]] bool replace_stalled_leader() {
     const std::optional<std::string_view> stage = service_.find_stalled_stage();
     if (!stage) return false;
-    selector_.suspend_candidacy();
+    voters_.suspend_candidacy();
     if (!leadership_.is_leader || !node_.transfer_leadership()) return false;
     spdlog::warn("the {} stage does not answer; transferring the leadership", *stage);
     return true;
@@ -281,7 +293,7 @@ class ReplicaProcess::Implementation final : public RecordLog {
   void request_shutdown() {
     if (shutdown_deadline_) return;
     shutdown_deadline_ = environment_.get_time() + shutdown_timeout;
-    selector_.suspend_candidacy();
+    voters_.suspend_candidacy();
     is_awaiting_successor_ = node_.transfer_leadership();
   }
 
@@ -315,7 +327,7 @@ class ReplicaProcess::Implementation final : public RecordLog {
   GroupCommitter committer_;
   Checkpointer checkpointer_;
   ReplicaPeers peers_;
-  LeaderSelector selector_;
+  VoterMonitor voters_;
   ApplyPacer pacer_;
   Leadership leadership_;  // As the service knows it.
   ProposalPosition last_proposal_;

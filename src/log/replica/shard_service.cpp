@@ -197,7 +197,7 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
   [[nodiscard]] const shard::StageSupervisor& get_stages() const { return stages_; }
   [[nodiscard]] shard::DistanceMeter& get_distances() { return distances_; }
 
-  std::optional<std::string> take_successor() { return peer_loss_monitor_.take_successor(); }
+  shard::LeaderSelector& get_leader_selector() { return peer_loss_monitor_.get_selector(); }
 
   [[nodiscard]] HealthReport report_health() const {
     HealthReport report = shard::make_health_report(describe_status({}));
@@ -527,8 +527,8 @@ Instant ShardService::poll() { return implementation_->poll(); }
 
 HealthReport ShardService::report_health() const { return implementation_->report_health(); }
 
-std::optional<std::string> ShardService::take_successor() {
-  return implementation_->take_successor();
+shard::LeaderSelector& ShardService::get_leader_selector() {
+  return implementation_->get_leader_selector();
 }
 
 }  // namespace nimbara

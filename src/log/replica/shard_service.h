@@ -10,6 +10,7 @@
 #include "core/process.h"
 #include "log/control/growth_limits.h"
 #include "log/failover/distance_meter.h"
+#include "log/failover/leader_selector.h"
 #include "log/pipeline/record_log.h"
 
 namespace nimbara {
@@ -66,9 +67,8 @@ class ShardService {
   // Call it in each Process::poll, after the committed entries. It serves requests for a bounded
   // time. It may propose and send, so poll the log afterwards.
   [[nodiscard]] Instant poll();
-  // Call it after each poll. Returns the address of a follower to which the host should transfer
-  // the leadership, because it reaches gateways, nodes or other shards that this leader does not.
-  [[nodiscard]] std::optional<std::string> take_successor();
+  // After each poll, the host starts the transfer that it has decided.
+  [[nodiscard]] shard::LeaderSelector& get_leader_selector();
   [[nodiscard]] HealthReport report_health() const;
 
  private:

@@ -136,6 +136,19 @@ TEST(SlowLeaderTest, LeadershipStopsRotatingWhileEachLeaderWaitsForACpu) {
   EXPECT_GE(cluster.count_elections(5s), 1);
 }
 
+// The leader's work stretches its waits, so each follower has a far lower delay.
+TEST(SlowLeaderTest, LoadedLeaderStaysIfEveryReplicaIsShortOfCpu) {
+  sweep_seeds([](WarmCluster& cluster) {
+    cluster.slow_down_all({.cpu_share = 0.17});
+    cluster.simulation.run_for(3s);
+    SimulatedHost& leader = cluster.get_leader_host();
+    for (int index = 0; index < 60; ++index) {
+      leader.post([&leader] { leader.consume_cpu(30ms); });
+      ASSERT_EQ(cluster.count_elections(250ms), 0);
+    }
+  });
+}
+
 TEST(SlowLeaderTest, TwoRunningReplicasDoNotAlternate) {
   WarmCluster cluster(1);
   cluster.get_follower().host->kill();

@@ -120,7 +120,8 @@ bool ShardTest::answer_probe(bool has_node) {
     service.handle_connect(dial.mapped(), {Role::replica, ""});
     service.handle_message(dial.mapped(), message.SerializeAsString());
   }
-  return service.take_successor() == log.replica.address();
+  const std::optional<LeadershipTransfer> transfer = service.get_leader_selector().take_transfer();
+  return transfer && transfer->address == log.replica.address();
 }
 
 }  // namespace nimbara::shard
