@@ -290,9 +290,17 @@ class Client::Session final : private sdk::GatewayPair::Listener {
     for (const proto::ShardPosition& position : frame.positions()) {
       positions_.push_back({ShardId{position.shard()}, LogIndex{position.index()}});
     }
-    observer_.handle_frame({LogIndex{frame.index()}, Slot{frame.slot()}, frame.has_welcome(),
-                            changes.removals, changes.updates, positions_,
-                            changes.discarded_objects, frame.is_view_incomplete(), frame.view()});
+    observer_.handle_frame(
+        {LogIndex{frame.index()},
+         Slot{frame.slot()},
+         frame.has_welcome(),
+         changes.removals,
+         changes.updates,
+         positions_,
+         changes.discarded_objects,
+         frame.is_view_incomplete(),
+         frame.view(),
+         {frame.withheld_areas().data(), static_cast<std::size_t>(frame.withheld_areas_size())}});
     if (frame.has_private_change()) observer_.handle_private_state(private_state_);
     if (has_inspection_changed && inspection_request == inspection_request_)
       observer_.handle_inspection(inspection_);

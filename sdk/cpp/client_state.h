@@ -72,6 +72,7 @@ struct ViewFrame {
   std::span<const ViewObject> discarded_objects;
   bool is_view_incomplete = false;  // Until a later frame, the view may lack objects in range.
   std::string_view encoded_view;    // Frame.view as received, for a recording.
+  std::span<const proto::Rectangle* const> withheld_areas;  // Likewise.
 };
 
 struct HeldItem {

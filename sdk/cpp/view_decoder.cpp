@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/thread_scratch.h"
+#include "protocol/codec/conversions.h"
 
 namespace nimbara::sdk {
 namespace {
@@ -35,6 +36,7 @@ std::optional<std::string> ViewDecoder::apply_frame(const proto::Frame& frame,
                          static_cast<int>(type), tile_number);
     }
   }
+  if (!decodes_only_own_group_) update_retained_objects(frame, previous_objects, changes);
   if (!table_.finish_frame(changes)) return "a frame both updates and removes an object";
   if (!apply_postures(frame, changes)) return "the postures of a frame are malformed";
   if (!frame.has_welcome()) return std::nullopt;
@@ -43,6 +45,32 @@ std::optional<std::string> ViewDecoder::apply_frame(const proto::Frame& frame,
   }
   changes.discarded_objects = std::move(previous_objects);
   return std::nullopt;
+}
+
+void ViewDecoder::update_retained_objects(const proto::Frame& frame,
+                                          std::span<const ViewObject> previous_objects,
+                                          ViewChanges& changes) {
+  const std::uint32_t previous_instance = instance_;
+  if (frame.has_own_pose()) instance_ = frame.own_pose().instance();
+  if (frame.withheld_areas().empty() && table_.get_retained_ids().empty()) return;
+  // A group's members are never shown from different times.
+  HashSet<ObjectId> linked_ids;
+  for (const ObjectUpdate& update : changes.updates) {
+    const std::vector<ObjectId>& links = table_.get_objects()[update.view_index].details->links;
+    linked_ids.insert(links.begin(), links.end());
+  }
+  const auto is_withheld = [&](const ViewObject& object) {
+    return instance_ == previous_instance && !linked_ids.contains(object.id) &&
+           std::ranges::any_of(frame.withheld_areas(), [&](const proto::Rectangle& area) {
+             return from_proto(area).contains(object.position);
+           });
+  };
+  for (const ObjectId id : table_.get_retained_ids()) {
+    if (!is_withheld(*table_.find_object(id))) table_.remove_object(id);
+  }
+  for (const ViewObject& object : previous_objects) {
+    if (is_withheld(object)) table_.retain_object(object, changes);
+  }
 }
 
 Posture ViewDecoder::get_posture(ObjectId id) const {

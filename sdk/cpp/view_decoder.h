@@ -24,6 +24,9 @@ class ViewDecoder {
   [[nodiscard]] Posture get_posture(ObjectId id) const;
 
  private:
+  // Applies Frame.withheld_areas. `previous_objects` is empty unless the frame has a welcome.
+  void update_retained_objects(const proto::Frame& frame,
+                               std::span<const ViewObject> previous_objects, ViewChanges& changes);
   // These return false for malformed input.
   [[nodiscard]] bool apply_postures(const proto::Frame& frame, const ViewChanges& changes);
   [[nodiscard]] bool apply_section(SectionType type, std::uint32_t tile_number,
@@ -43,6 +46,7 @@ class ViewDecoder {
   bool decodes_only_own_group_;
   std::vector<ViewRecord> own_group_;
   ViewTable table_;
+  std::uint32_t instance_ = 0;           // Of the own character.
   HashMap<ObjectId, Posture> postures_;  // The postures of objects in view.
   std::size_t packed_row_count_ = 0;     // Counts the rows of the frame that is being decoded.
 };

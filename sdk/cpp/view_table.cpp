@@ -240,6 +240,11 @@ void ViewTable::apply_packed_row(ElementAddress address, const RowFields& change
 
 void ViewTable::show_record(const ViewRecord& record, ViewChanges& changes) {
   const std::uint32_t index = find_index(record.id);
+  // Two gateways may report different velocities for one tick.
+  if (!retained_ids_.empty() && retained_ids_.erase(record.id) > 0 &&
+      objects_[index].tick == record.tick) {
+    store_state(record, objects_[index]);
+  }
   if (index != no_index && statuses_[index].address.tile_number != no_index) {
     SeparateBase& base = separate_base(statuses_[index].address);
     if (!base.details && record.details != objects_[index].details) {
@@ -261,6 +266,15 @@ void ViewTable::show_record(const ViewRecord& record, ViewChanges& changes) {
 
 void ViewTable::remove_object(ObjectId id) {
   if (const std::uint32_t index = find_index(id); index != no_index) mark_leaving(index);
+}
+
+void ViewTable::retain_object(const ViewObject& object, ViewChanges& changes) {
+  const bool has_far_tier =
+      object.kind == proto::KIND_PLAYER_CHARACTER || object.kind == proto::KIND_PLAYER_VEHICLE;
+  if (find_index(object.id) == no_index &&
+      show_object(no_index, object, has_far_tier, changes) != no_index) {
+    retained_ids_.insert(object.id);
+  }
 }
 
 bool ViewTable::finish_frame(ViewChanges& changes) {
@@ -397,6 +411,7 @@ void ViewTable::erase_object(std::uint32_t index, ViewChanges& changes) {
     (element.storage == Storage::object ? element.index
                                         : separate_bases_[element.index].object_index) = index;
   }
+  if (!retained_ids_.empty()) retained_ids_.erase(objects_[index].id);
   indexes_by_id_[objects_.back().id] = index;
   indexes_by_id_.erase(changes.removals.emplace_back(objects_[index].id));
   std::swap(objects_[index], objects_.back());

@@ -63,6 +63,10 @@ class ViewTable {
   // For a state that comes without an element.
   void show_record(const ViewRecord& record, ViewChanges& changes);
   void remove_object(ObjectId id);
+  // Shows an object of the previous connection's view, unless it is shown or out of range.
+  void retain_object(const ViewObject& object, ViewChanges& changes);
+  // Those for which this connection has had no record.
+  [[nodiscard]] const HashSet<ObjectId>& get_retained_ids() const { return retained_ids_; }
   // A frame must not both update and remove an object.
   [[nodiscard]] bool finish_frame(ViewChanges& changes);
 
@@ -117,6 +121,7 @@ class ViewTable {
   std::vector<ObjectStatus> statuses_;  // Parallel to objects_.
   HashMap<ObjectId, std::uint32_t> indexes_by_id_;
   std::vector<ObjectId> own_ids_;  // Ascending.
+  HashSet<ObjectId> retained_ids_;
   Viewpoint viewpoint_;
   // During a frame.
   bool has_new_viewpoint_ = false;

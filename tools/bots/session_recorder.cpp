@@ -79,6 +79,8 @@ void SessionRecorder::record_frame(const ViewFrame& frame, const Client& client)
                                  environment_.get_time() - time, message_fingerprint_});
   if (stores_frames_) {
     stored_frames_.push_back({time, instance_, frame.is_reset, std::string(frame.encoded_view)});
+    for (const proto::Rectangle* area : frame.withheld_areas)
+      stored_frames_.back().withheld_areas.push_back(*area);
   } else {
     record_view(time, frame, client.get_view());
   }
@@ -93,6 +95,9 @@ void SessionRecorder::decode_stored_frames() {
     proto::Frame message;
     message.set_view(std::move(stored.encoded_view));
     if (stored.is_reset) message.mutable_welcome();
+    message.mutable_own_pose()->set_instance(to_number(stored.instance));
+    message.mutable_withheld_areas()->Add(stored.withheld_areas.begin(),
+                                          stored.withheld_areas.end());
     sdk::ViewChanges changes;
     if (const std::optional<std::string> error = decoder.apply_frame(message, changes)) {
       throw std::runtime_error(fmt::format("a sampled bot can't decode a frame: {}", *error));

@@ -45,6 +45,7 @@ class SessionRecorder {
     InstanceId instance{};
     bool is_reset = false;
     std::string encoded_view;
+    std::vector<proto::Rectangle> withheld_areas;
   };
 
   // `objects` is the view after the frame.

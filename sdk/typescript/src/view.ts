@@ -46,6 +46,7 @@ export class View {
   #decoder = new ViewDecoder();
   // Absent since the last welcome. One that enters again keeps its identity.
   #formerEntries = new Map<ObjectId, ViewEntry>();
+  #instance = 0;
   #now = 0;
   #timing: UpdateTiming = { slot: 0, stepDuration: 0, midIntervalTicks: 1, farIntervalTicks: 1, clockRate: 1 };
 
@@ -60,9 +61,11 @@ export class View {
       this.#formerEntries = new Map(this.entries);
       this.entries.clear();
       this.objects.clear();
-      this.#decoder = new ViewDecoder();
+      this.#decoder = new ViewDecoder(this.#decoder);
     }
-    const { removals, states } = this.#decoder.decodeFrame(frame.view);
+    const previousInstance = this.#instance;
+    this.#instance = frame.ownPose?.instance ?? previousInstance;
+    const { removals, states } = this.#decoder.decodeFrame(frame.view, this.#instance === previousInstance ? frame.withheldAreas : []);
     for (const id of removals) {
       const object = this.objects.get(id);
       if (object) changes.removed.push(object);

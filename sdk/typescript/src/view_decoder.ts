@@ -22,10 +22,23 @@ function getBase(tile: Tile, element: number): ObjectState {
   return base;
 }
 
+/** In quanta of 1/4096 m. The maxima are excluded. */
+export interface Area {
+  minX: number;
+  minY: number;
+  maxX: number;
+  maxY: number;
+}
+
+const QUANTA_PER_UNIT = 128;
+
 /** Each welcome needs a new one. */
 export class ViewDecoder {
   readonly #tiles = new Map<number, Tile>();
   readonly #shownStates = new Map<ObjectId, ObjectState>();
+  // Objects of the previous connection's view for which this one has had no record.
+  readonly #retainedStates = new Set<ObjectState>();
+  readonly #previousStates: ObjectState[]; // Until the first frame.
   #elementCount = 0;
   #ownGroup: ObjectState[] = [];
   #ownIds = new Set<ObjectId>();
@@ -37,8 +50,13 @@ export class ViewDecoder {
   readonly #leavingIds = new Set<ObjectId>();
   readonly #enteredIds = new Set<ObjectId>(); // They have entered a tile, and may leave another.
 
-  /** Throws if `view` is malformed. */
-  decodeFrame(view: Uint8Array): DecodedChanges {
+  /** `previous` is the decoder of the previous connection. */
+  constructor(previous?: ViewDecoder) {
+    this.#previousStates = previous ? [...previous.#shownStates.values()] : [];
+  }
+
+  /** Throws if `view` is malformed. `withheldAreas` are those of the frame. */
+  decodeFrame(view: Uint8Array, withheldAreas: readonly Area[] = []): DecodedChanges {
     this.#states = [];
     this.#packedRowCount = 0;
     for (const reader = new RowReader(view); reader.hasBytes();) {
@@ -48,6 +66,7 @@ export class ViewDecoder {
       if (section.hasBytes()) throw new Error(`a view section of type ${header % 8} is too long`);
     }
     if (this.#hasNewViewpoint) this.#checkDistances();
+    this.#updateRetainedStates(withheldAreas);
     for (const id of this.#ownIds) this.#leavingIds.delete(id);
     const removals = [...this.#leavingIds].filter((id) => this.#shownStates.delete(id));
     if (removals.length > 0 && this.#states.some(({ details }) => this.#leavingIds.has(details.id))) {
@@ -171,6 +190,23 @@ export class ViewDecoder {
       this.#states.push(state);
     } else if (isShown) {
       this.#leavingIds.add(id);
+    }
+  }
+
+  #updateRetainedStates(areas: readonly Area[]): void {
+    const previousStates = this.#previousStates.splice(0);
+    if (areas.length === 0 && this.#retainedStates.size === 0) return;
+    // A group's members are never shown from different times.
+    const linkedIds = new Set(this.#states.flatMap(({ details }) => details.links));
+    const isWithheld = ({ x, y, details }: ObjectState) => !linkedIds.has(details.id) && areas.some(({ minX, minY, maxX, maxY }) =>
+      x * QUANTA_PER_UNIT >= minX && x * QUANTA_PER_UNIT < maxX && y * QUANTA_PER_UNIT >= minY && y * QUANTA_PER_UNIT < maxY);
+    for (const state of this.#retainedStates) {
+      if (this.#shownStates.get(state.details.id) !== state) this.#retainedStates.delete(state);
+      else if (!isWithheld(state)) this.#leavingIds.add(state.details.id);
+    }
+    for (const state of previousStates.filter((state) => !this.#shownStates.has(state.details.id) && isWithheld(state))) {
+      this.#retainedStates.add(state);
+      this.#showState(state);
     }
   }
 

@@ -256,8 +256,12 @@ void FramePublisher::send_frame(FramePlan plan, const Object& character, FrameSc
     sent_world_field_change_count_ = world_fields.get_change_count();
   }
   positions_.erase_reached_positions();
+  const std::vector<ShardId> awaited_shards = subscription_.list_awaited_shards(viewpoint_->pose);
+  // A spectator's former view may be of another instance.
+  if (is_resumed_ && !can_spectate_)
+    positions_.write_withheld_areas(subscription_.get_shards(), awaited_shards, plan, frame);
   plan.may_lack_objects = are_entries_overdue() || spectator_.is_awaiting_target() ||
-                          !subscription_.list_awaited_shards(viewpoint_->pose).empty() ||
+                          !awaited_shards.empty() || !frame.withheld_areas().empty() ||
                           positions_.is_any_feed_behind(subscription_.get_shards(), now);
   if (plan.has_near_set) sent_step_count_ = context_.feeds.progress.step_count;
   view_.write_frame(scratch.workspace, plan, character, *viewpoint_, frame);
@@ -272,11 +276,13 @@ void FramePublisher::send_frame(FramePlan plan, const Object& character, FrameSc
   const std::uint32_t rate = context_.feeds.progress.get_clock_rate_permille(
       shard, character.pose, context_.feeds.world.get_last_partition(character));
   if (sent_clock_rate_permille_ == rate && is_sent_view_incomplete_ == frame.is_view_incomplete() &&
-      !has_content(frame) && !events_.get_delivery().are_positions_due(now)) {
+      sent_withheld_area_count_ == frame.withheld_areas_size() && !has_content(frame) &&
+      !events_.get_delivery().are_positions_due(now)) {
     return;
   }
   sent_clock_rate_permille_ = rate;
   is_sent_view_incomplete_ = frame.is_view_incomplete();
+  sent_withheld_area_count_ = frame.withheld_areas_size();
   events_.get_delivery().write_positions(frame);
   positions_.write_positions(subscription_.get_shards(), frame);
   frame.set_is_notice(plan.is_notice);

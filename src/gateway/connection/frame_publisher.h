@@ -96,6 +96,7 @@ class FramePublisher {
   std::uint64_t sent_definition_change_count_ = 0;
   std::uint32_t sent_clock_rate_permille_ = 0;
   bool is_sent_view_incomplete_ = false;
+  int sent_withheld_area_count_ = 0;
   ViewSubscription subscription_;
   ClientView view_;
   PrivateView private_view_;

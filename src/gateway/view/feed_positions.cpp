@@ -1,7 +1,9 @@
 #include "gateway/view/feed_positions.h"
 
 #include "core/recovery_term.h"
+#include "protocol/codec/conversions.h"
 #include "protocol/codec/districts.h"
+#include "protocol/codec/partition_map.h"
 
 namespace nimbara::gateway {
 
@@ -58,6 +60,29 @@ bool FeedPositions::has_lost_position(std::span<const ShardId> shards) const {
 
 void FeedPositions::erase_reached_positions() {
   std::erase_if(client_positions_, [&](const auto& entry) { return is_reached(entry.first); });
+}
+
+void FeedPositions::write_withheld_areas(std::span<const ShardId> shards,
+                                         std::span<const ShardId> awaited_shards,
+                                         const FramePlan& plan, proto::Frame& frame) {
+  if (plan.is_first_frame) withheld_shards_.assign(shards.begin(), shards.end());
+  if (plan.is_first_frame || plan.has_tile_updates) {
+    std::erase_if(withheld_shards_, [&](ShardId shard) {
+      return std::ranges::count(shards, shard) == 0 ||
+             (is_current(shard) && std::ranges::count(awaited_shards, shard) == 0);
+    });
+  }
+  // A shard keeps a group up to handoff_margin beyond its district, and seals it at the next step.
+  const auto move_bound = [](std::int32_t bound, int direction) {
+    return static_cast<std::int32_t>(
+        std::clamp<std::int64_t>(bound + direction * (2 * handoff_margin), INT32_MIN, INT32_MAX));
+  };
+  for (const ShardId shard : withheld_shards_) {
+    const Rectangle area = get_district_area(links_.get_layout(), shard);
+    *frame.add_withheld_areas() =
+        to_proto(Rectangle{move_bound(area.min_x, -1), move_bound(area.min_y, -1),
+                           move_bound(area.max_x, 1), move_bound(area.max_y, 1)});
+  }
 }
 
 void FeedPositions::write_positions(std::span<const ShardId> shards, proto::Frame& frame) {

@@ -12,6 +12,7 @@
 
 #include "gateway/proxy/snapshot_barrier.h"
 #include "gateway/proxy/world_proxy.h"
+#include "gateway/view/frame_plan.h"
 
 namespace nimbara::gateway {
 
@@ -33,6 +34,11 @@ class FeedPositions {
   // Returns false while the copy may be outdated, so that it must not enter the view. The result is
   // equal for roots with equal origin keys.
   [[nodiscard]] bool is_copy_recent(ObjectIndex index) const;
+  // Call it for each frame of a resumed session, before write_positions. A shard that the first
+  // frame lacks stays in `withheld_areas` until a frame with tile updates has its objects.
+  void write_withheld_areas(std::span<const ShardId> shards,
+                            std::span<const ShardId> awaited_shards, const FramePlan& plan,
+                            proto::Frame& frame);
   // Sets `index`, `positions`, `shard_terms` and `is_view_stalled`, for a view that depends on
   // `shards`. The frame must be sent.
   void write_positions(std::span<const ShardId> shards, proto::Frame& frame);
@@ -54,6 +60,7 @@ class FeedPositions {
   // An entry is erased some time after it is reached.
   std::map<ShardId, ClientPosition> client_positions_;
   boost::container::flat_map<ShardId, Term> sent_terms_;
+  std::vector<ShardId> withheld_shards_;
 };
 
 }  // namespace nimbara::gateway

@@ -17,3 +17,18 @@ test("rejects a frame with more packed rows than a view may have elements", () =
   decodeUpdates(MAX_BLOCK_COUNT);
   assert.throws(() => decodeUpdates(MAX_BLOCK_COUNT + 1), /more than 4194304 packed rows/);
 });
+
+test("keeps the objects of a withheld area across a switch, until a frame has them or lacks the area", () => {
+  // A tile update with one record at the origin.
+  const encodeTile = (tileNumber, id) => [8 * tileNumber, 6, 1, 1, 1, id, 0, 0];
+  const areas = [{ minX: -1, minY: -1, maxX: 1, maxY: 1 }];
+  const listIds = ({ states }) => states.map(({ details }) => details.id);
+  const previous = new ViewDecoder();
+  previous.decodeFrame(new Uint8Array([...encodeTile(0, 1), ...encodeTile(1, 2)]));
+  assert.deepEqual(listIds(new ViewDecoder(previous).decodeFrame(new Uint8Array(), [{ ...areas[0], maxX: 0 }])), []);
+
+  const decoder = new ViewDecoder(previous);
+  assert.deepEqual(listIds(decoder.decodeFrame(new Uint8Array(), areas)), [1n, 2n]);
+  assert.deepEqual(decoder.decodeFrame(new Uint8Array(), areas).removals, []);
+  assert.deepEqual(decoder.decodeFrame(new Uint8Array(encodeTile(0, 2))).removals, [1n]);
+});

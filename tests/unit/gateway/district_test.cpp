@@ -624,6 +624,36 @@ TEST_F(DistrictTest, SwitchWithholdsObjectsOfShardThatIsBehind) {
   EXPECT_NE(player.get_client().find_object(walker), nullptr);
 }
 
+// Neither gateway hears the shard of the two props. Then it deletes one.
+TEST_F(DistrictTest, SwitchKeepsTheObjectsOfASilentShardUntilItAnswers) {
+  add_gateway();
+  add_gateway();
+  const ObjectId prop = place_object(get_log().add_object(proto::KIND_PROP, make_pose(5, 0)), 1);
+  const ObjectId deleted_prop = get_log().add_object(proto::KIND_PROP, make_pose(6, 0));
+  const FakeTransit transit = get_log().seal_group(deleted_prop, ShardId{1});
+  get_shard(1).import_group(transit);
+  get_log().release_group(transit);
+  const ObjectId western_prop = get_log().add_object(proto::KIND_PROP, make_pose(-50, 0));
+  Player& player = log_in_at("a", make_pose(-5, 0), 0);
+  cluster_.run_for(500ms);
+  cluster_.get_network().isolate(*shard_hosts_[1]);
+  get_shard(1).delete_object(deleted_prop);
+  get_active_gateway(player).kill();
+  get_log().delete_object(western_prop);
+  cluster_.run_for(3s);
+  ASSERT_EQ(player.count_events(Event::switched), 1U);
+  EXPECT_TRUE(player.is_view_incomplete);
+  EXPECT_NE(player.get_client().find_object(deleted_prop), nullptr);
+  EXPECT_EQ(player.get_client().find_object(western_prop), nullptr);
+
+  cluster_.get_network().heal();
+  cluster_.run_for(500ms);
+  EXPECT_FALSE(player.is_view_incomplete);
+  EXPECT_EQ(player.get_client().find_object(deleted_prop), nullptr);
+  EXPECT_NE(player.get_client().find_object(prop), nullptr);
+  EXPECT_EQ(player.removal_counts[prop], 0);
+}
+
 // Groups cross one border back and forth, while each feed is delayed or restarted at random.
 class BorderCrossingTest : public DistrictFixture, public testing::WithParamInterface<int> {
  protected:
