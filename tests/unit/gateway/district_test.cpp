@@ -616,12 +616,15 @@ TEST_F(DistrictTest, SwitchWithholdsObjectsOfShardThatIsBehind) {
   block_both_directions(standby, *shard_hosts_[1]);
   cluster_.run_for(500ms);
   active.kill();
+  cluster_.run_for(1ms);
+  ASSERT_EQ(player.count_events(Event::switched), 0U);
+  const Tick last_tick = player.updates[walker].back().tick;
   cluster_.run_for(1s);
   EXPECT_EQ(player.count_events(Event::switched), 1U);
-  EXPECT_EQ(player.get_client().find_object(walker), nullptr);
+  EXPECT_EQ(player.updates[walker].back().tick, last_tick);
   cluster_.get_network().heal();
   cluster_.run_for(1s);
-  EXPECT_NE(player.get_client().find_object(walker), nullptr);
+  EXPECT_GT(player.updates[walker].back().tick, last_tick);
 }
 
 // Neither gateway hears the shard of the two props. Then it deletes one.

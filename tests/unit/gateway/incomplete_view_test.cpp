@@ -101,7 +101,6 @@ TEST_F(StalledShardViewTest, FirstFrameWithAPartOfAShardIsIncomplete) {
   add_gateway();
   add_gateway();
   const Pose pose = make_pose(-5, 260);
-  const ObjectId shop = get_log().add_object(proto::KIND_SHOP, pose);
   const ObjectId prop = get_log().add_object(proto::KIND_PROP, make_pose(-5, 250));
   Player& player = log_in_at("ada", make_pose(5, 256), 1);
   SimulatedHost& former_gateway = get_active_gateway(player);
@@ -112,10 +111,12 @@ TEST_F(StalledShardViewTest, FirstFrameWithAPartOfAShardIsIncomplete) {
   start_player(
       {.gateway_addresses = {"ws://" + gateway.get_address()}, .token = make_token("bob")});
   cluster_.run_for(1s);
-  int frame_count = 0;
-  count_incomplete_frames(player, shop, pose, frame_count);
   cluster_.get_network().block(gateway, log_host_);
   former_gateway.kill();
+  // The client has not seen it, and so can't keep it.
+  const ObjectId shop = get_log().add_object(proto::KIND_SHOP, pose);
+  int frame_count = 0;
+  count_incomplete_frames(player, shop, pose, frame_count);
   cluster_.run_for(1'800ms);
   EXPECT_EQ(player.count_events(ConnectionEvent::Type::switched), 1U);
   EXPECT_GT(frame_count, 0);
