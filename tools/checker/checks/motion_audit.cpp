@@ -165,7 +165,8 @@ bool MotionAudit::is_obstructed(ObjectNumber object, const VersionCursor& versio
   const BatchNumber batch = version.get_batch_number();
   const Rectangle city = read_rectangle(timeline_.definition.bounds());
   const double reach = to_quanta(door_reach_m) + commanded_length;
-  const InstanceId instance = version.get_details().instance;
+  const InstanceId instance =
+      resolve_instance(timeline_.definition, version.get_details().instance);
   const auto levels = timeline_.levels.find(instance);
   const auto is_blocked_on_level = [&](Vector3 position) {
     return levels != timeline_.levels.end() &&
@@ -196,8 +197,9 @@ void MotionAudit::add_step(ObjectNumber object, const VersionCursor& version,
   if (interval.has_unknown_command) return;
   const Vector3 velocity = version.get_velocity();
   // On a level a player's command is horizontal, so a slope or a fall must not make up for it.
-  const bool follows_level =
-      timeline_.levels.contains(version.get_details().instance) && !version.get_details().is_npc();
+  const bool follows_level = timeline_.levels.contains(resolve_instance(
+                                 timeline_.definition, version.get_details().instance)) &&
+                             !version.get_details().is_npc();
   const double length = get_length({velocity.x, velocity.y, follows_level ? 0 : velocity.z});
   const double commanded_length =
       get_commanded_speed_mps(object, version) * quanta_per_meter / timeline_.definition.tick_hz();

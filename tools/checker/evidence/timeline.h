@@ -38,6 +38,15 @@ inline constexpr BatchNumber no_batch = std::numeric_limits<BatchNumber>::max();
           InstanceId{partition.has_last_instance() ? partition.last_instance() : UINT32_MAX}};
 }
 
+// Returns the template of a copy, whose geometry the copy has, and otherwise `instance`.
+[[nodiscard]] inline InstanceId resolve_instance(const proto::WorldDefinition& definition,
+                                                 InstanceId instance) {
+  for (const proto::InstanceTemplate& entry : definition.instance_templates()) {
+    if (entry.instance() == to_number(instance) >> 24U) return InstanceId{entry.instance()};
+  }
+  return instance;
+}
+
 [[nodiscard]] inline Vector3 read_vector(const proto::Vector3& message) {
   return {message.x(), message.y(), message.z()};
 }

@@ -124,7 +124,8 @@ bool LevelChecker::is_near_surface(const ReplayedObject& object, const FixedLeve
   if (level.touches_box(box)) return true;
   const auto touches_building = [&](const proto::Building& building) {
     const Rectangle area = read_rectangle(building.footprint());
-    return InstanceId{building.instance()} == object.instance &&
+    return InstanceId{building.instance()} ==
+               resolve_instance(state_.shard->definition, object.instance) &&
            box.overlaps({{area.min_x, area.min_y, 0}, {area.max_x, area.max_y, building.height()}});
   };
   const auto touches_door = [&](ObjectId id) {

@@ -53,6 +53,8 @@ bool MovementLimits::add_definition(ShardId shard, BatchNumber batch,
       intermittent_instances_.insert(instance);
   }
   has_definition_ = true;
+  if (definition.instance_templates_size() > templates_.instance_templates_size())
+    *templates_.mutable_instance_templates() = definition.instance_templates();
   for (const proto::TypeDefinition& type : content.types()) {
     if (type.kind() != proto::KIND_PLAYER_CHARACTER && type.kind() != proto::KIND_PLAYER_VEHICLE)
       continue;
@@ -65,7 +67,7 @@ bool MovementLimits::add_definition(ShardId shard, BatchNumber batch,
 }
 
 const FixedLevel* MovementLimits::find_fixed_level(InstanceId instance) const {
-  const auto entry = fixed_levels_.find(instance);
+  const auto entry = fixed_levels_.find(resolve_instance(templates_, instance));
   return entry == fixed_levels_.end() ? nullptr : &entry->second;
 }
 
@@ -92,6 +94,7 @@ bool MovementLimits::can_fly(const SavedDetails& details) const {
 bool MovementLimits::crosses_level(ShardId shard, BatchNumber loaded_batch, InstanceId instance,
                                    Vector3 start, Vector3 end) const {
   if (get_distance(start, {end.x, end.y, start.z}) > max_straight_step_length) return false;
+  instance = resolve_instance(templates_, instance);
   if (!intermittent_instances_.contains(instance) &&
       std::ranges::all_of(levels_.at(instance), [&](const auto& entry) {
         return crosses_mesh(*entry.second, start, end);
@@ -107,6 +110,7 @@ bool MovementLimits::crosses_level(ShardId shard, BatchNumber loaded_batch, Inst
 }
 
 bool MovementLimits::may_touch_level(InstanceId instance, Vector3 start, Vector3 end) const {
+  instance = resolve_instance(templates_, instance);
   return std::ranges::any_of(levels_.at(instance), [&](const auto& entry) {
     return FixedLevel{entry.second, max_floor_heights_.at(instance)}.touches_core(start, end);
   });

@@ -19,7 +19,9 @@ class MovementLimits {
   bool add_definition(ShardId shard, BatchNumber batch, const proto::WorldDefinition& definition,
                       const proto::Content& content);
 
-  [[nodiscard]] bool has_level(InstanceId instance) const { return levels_.contains(instance); }
+  [[nodiscard]] bool has_level(InstanceId instance) const {
+    return levels_.contains(resolve_instance(templates_, instance));
+  }
   [[nodiscard]] const auto& get_levels() const { return levels_; }
   // Returns null if any definition has another level in `instance`, or none.
   [[nodiscard]] const FixedLevel* find_fixed_level(InstanceId instance) const;
@@ -47,6 +49,7 @@ class MovementLimits {
   [[nodiscard]] const TypeLimits* find_type(const SavedDetails& details) const;
 
   assets::ChunkMap chunks_;
+  proto::WorldDefinition templates_;  // Only the instance_templates, which no edit removes.
   // By the hash of their asset.
   std::map<InstanceId, std::map<std::string, std::shared_ptr<const level::CollisionMesh>>> levels_;
   std::map<InstanceId, FixedLevel> fixed_levels_;

@@ -67,9 +67,7 @@ Obstruction ObstacleChecker::find_obstruction(ObjectId actor, ObjectId target,
 }
 
 Obstruction ObstacleChecker::find_box_obstruction(const SightLine& line) const {
-  if (std::ranges::any_of(state_.shard->definition.buildings(),
-                          [&](const auto& building) { return line.crosses_building(building); }))
-    return Obstruction::certain;
+  if (line.crosses_building(state_.shard->definition)) return Obstruction::certain;
   Obstruction obstruction = Obstruction::none;
   for (const ObjectId door : state_.doors.find_doors(line.get_start(), line.get_end()))
     obstruction = std::max(obstruction, verify_door(line, state_.timeline.find_object(door)));

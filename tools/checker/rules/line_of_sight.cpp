@@ -49,10 +49,13 @@ SightLine::SightLine(const ObjectSnapshot& actor, const ObjectSnapshot& target, 
   if (has_level) end_.z = target.position.z;
 }
 
-bool SightLine::crosses_building(const proto::Building& building) const {
-  const Rectangle area = read_rectangle(building.footprint());
-  return InstanceId{building.instance()} == instance_ &&
-         crosses_solid({area.min_x, area.min_y, 0}, {area.max_x, area.max_y, building.height()});
+bool SightLine::crosses_building(const proto::WorldDefinition& definition) const {
+  const InstanceId instance = resolve_instance(definition, instance_);
+  return std::ranges::any_of(definition.buildings(), [&](const proto::Building& building) {
+    const Rectangle area = read_rectangle(building.footprint());
+    return InstanceId{building.instance()} == instance &&
+           crosses_solid({area.min_x, area.min_y, 0}, {area.max_x, area.max_y, building.height()});
+  });
 }
 
 bool SightLine::crosses_closed_door(const ObjectSnapshot& door) const {

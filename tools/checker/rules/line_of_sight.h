@@ -33,7 +33,7 @@ class SightLine {
 
   [[nodiscard]] Vector3 get_start() const { return start_; }
   [[nodiscard]] Vector3 get_end() const { return end_; }
-  [[nodiscard]] bool crosses_building(const proto::Building& building) const;
+  [[nodiscard]] bool crosses_building(const proto::WorldDefinition& definition) const;
   [[nodiscard]] bool crosses_closed_door(const ObjectSnapshot& door) const;
 
  private:

@@ -130,6 +130,10 @@ void verify_entry(ActionVerifier& verifier) {
   }
   // The offset of another member may lead outside the city.
   verifier.allow_refusal(!verifier.actor.details->data.links().empty(), RESULT_OUT_OF_RANGE);
+  // A script may have deleted a copy of a template.
+  const InstanceId instance{portal.destination().instance()};
+  verifier.allow_refusal(resolve_instance(verifier.context.definition, instance) != instance,
+                         RESULT_OUT_OF_RANGE);
   teleport_actor(verifier, portal.destination());
 }
 
