@@ -1,5 +1,5 @@
 // Times actions in busy interiors that have equal coordinates, as the copies of one apartment do.
-// Usage: node bench/features/interiors.js [SCALE] [--spread] [--iterations N] [--action-rate N]
+// Usage: node bench/features/interiors.js [SCALE [--spread] [--iterations N] [--action-rate N]]
 // Each player is alone in an instance with 10 props. With --spread each interior has its own coordinates, which is the control.
 // The input is open-loop: a latency lasts from the scheduled send time to the result. NIMBARA_EXECUTABLE selects another release.
 import { fork } from "node:child_process";

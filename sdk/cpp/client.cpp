@@ -12,6 +12,7 @@
 #include "input_pacer.h"
 #include "interpolation.h"
 #include "protocol/codec/conversions.h"
+#include "protocol/codec/instance_ids.h"
 #include "view_decoder.h"
 #include "world_field_tracker.h"
 
@@ -345,9 +346,11 @@ class Client::Session final : private sdk::GatewayPair::Listener {
 
   bool detect_correction() {
     const PrivateState& state = private_state_;
-    const bool has_level = correction_detector_.has_reports() &&
-                           std::ranges::count(definition_.levels(), to_number(state.pose.instance),
-                                              &proto::Level::instance) > 0;
+    const bool has_level =
+        correction_detector_.has_reports() &&
+        std::ranges::count(definition_.levels(),
+                           to_number(get_defined_instance(definition_, state.pose.instance)),
+                           &proto::Level::instance) > 0;
     return correction_detector_.detect_correction(
         {state.pose, state.tick, state.last_move_sequence}, has_level);
   }

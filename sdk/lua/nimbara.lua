@@ -23,7 +23,7 @@
 ---@field y number
 ---@field z? number
 ---@field heading? number
----@field instance? integer|string The id or name of a defined instance; 0, the default, is the city.
+---@field instance? integer|string The id of an instance, or the name of a defined one; 0, the default, is the city.
 
 ---A reference to an object anywhere in the world. References to one object are equal, and work as
 ---table keys. Reading anything but `id` brings the object to the handler.
@@ -43,6 +43,7 @@
 ---@field parent Object? The object that it is coupled to.
 ---@field riders Object[] Of a vehicle. The first one that has health steers.
 ---@field is_open boolean Of a door. Writable.
+---@field destination Position? Where the action `enter` leads from a door or a prop. Writable, also with an Object.
 ---@field is_locked boolean Writable.
 ---@field lock_name string Its lock, or the lock that an item is a key of. Writable.
 ---@field account string? The account name of a character's user.
@@ -247,6 +248,14 @@ function nimbara.on_movement_violation(handler) end
 ---@param handler fun(holder: Object, recipient: Object)
 function nimbara.on_staff_return(handler) end
 
+---Runs for each object in a deleted copy of `template`, or for one member of each coupled group. For an
+---offline character it runs when that next becomes live, at the latest with its login. `object.position` still
+---has the deleted instance. What the handler leaves there then moves to the template's exit, or is deleted; see
+---`nimbara.delete_instance`. After a refusal or an error the group moves to the exit.
+---@param template string
+---@param handler fun(object: Object)
+function nimbara.on_eviction(template, handler) end
+
 ---Edits the saved fields of an object whose version is below `version`. Each version needs one.
 ---`fields` has the fields and defaults that the type had in that version, so a dormant object ends like
 ---one that stayed live. A field that is new in `version` is nil. Values for names that the type never
@@ -362,6 +371,29 @@ function nimbara.delete_object(object) end
 ---@param object Object
 ---@param destination Object|Position
 function nimbara.teleport(object, destination) end
+
+---Creates an empty copy of an instance with `is_template`, which has the template's level, buildings and zones.
+---Ids are never reused.
+---@param template string
+---@return integer instance The id for `Position.instance`.
+function nimbara.create_instance(template) end
+
+---Deletes a result of create_instance, and returns false if it did not exist. Afterwards on_eviction runs for
+---what is inside. A group then moves to the template's exit if it has a character, a player vehicle, money,
+---items or a unique key. Every other object is deleted.
+---@param instance integer
+---@return boolean
+function nimbara.delete_instance(instance) end
+
+---Returns whether the instance is defined, or a copy that exists. Another node's deletion arrives after a few commits.
+---@param instance integer
+---@return boolean
+function nimbara.has_instance(instance) end
+
+---Returns the name of a defined instance, or that of the template of a copy, also a deleted one.
+---@param instance integer
+---@return string?
+function nimbara.get_instance_name(instance) end
 
 ---Makes an NPC move to each waypoint in turn.
 ---@param npc Object

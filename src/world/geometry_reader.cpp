@@ -92,7 +92,7 @@ proto::Pose GeometryReader::read_outdoor_pose(Section& section) const {
   if (!terrain_ || !message.has_position()) return message;
   const Pose pose = from_proto(message);
   bool is_inside = false;
-  terrain_->get_buildings().visit_boxes(pose, {}, [&](ObjectId /*id*/, const game::Box& box) {
+  terrain_->visit_buildings(pose, {}, [&](ObjectId /*id*/, const game::Box& box) {
     // The box is relative to the position.
     is_inside = is_inside || (std::max(box.min.x, box.min.y) < 0 &&
                               std::min({box.max.x, box.max.y, box.max.z}) > 0);

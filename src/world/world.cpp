@@ -5,8 +5,10 @@
 #include <deque>
 
 #include "core/toml_document.h"
+#include "game/actions/instances.h"
 #include "game/transaction/constants.h"
 #include "game/transaction/content.h"
+#include "game/transaction/objects.h"
 #include "protocol/codec/player_limits.h"
 #include "protocol/codec/world_field_map.h"
 #include "world/object_reader.h"
@@ -18,6 +20,7 @@ namespace nimbara::world {
 namespace {
 
 // With one batch of new objects, the definition fits a request to the log.
+constexpr std::uint32_t registry_digest = 2;  // Any value that no edit changes.
 constexpr std::size_t max_definition_byte_count = 8U << 20U;
 constexpr std::size_t placement_key_overhead_byte_count = 6;
 constexpr std::size_t max_placed_object_count = 1'000'000;
@@ -100,6 +103,7 @@ class WorldParser {
     read_world_fields();
     read_instances();
     read_geometry();
+    read_template_exits();
     read_objects();
     read_removed_placements();
     for (Section& root : roots_) root.report_unknown_keys();
@@ -195,9 +199,39 @@ class WorldParser {
       proto::Content::Instance& instance = *world_.content.add_instances();
       instance.set_id(id);
       instance.set_name(section.get_name());
+      instance.set_is_template(section.read_boolean("is_template").value_or(false));
+      if (instance.is_template() && id > max_template_id)
+        section.report("id", fmt::format("the id of a template is at most {}", max_template_id));
+      if (instance.is_template()) section.require_key("exit");
+      if (section.find_node("exit") != nullptr && !instance.is_template())
+        section.report("exit", "only an instance with is_template = true has an exit");
+      if (instance.is_template()) template_sections_.emplace(id, section);
       geometry_.add_instance(instance.name(), id);
       if (const auto level = read_level(section)) world_.levels[id] = *level;
     });
+    for (const proto::Content::Instance& instance : world_.content.instances()) {
+      const auto entry =
+          template_sections_.find(to_number(get_range_template(InstanceId{instance.id()})));
+      if (entry == template_sections_.end() || entry->first == 0) continue;
+      entry->second.report(
+          "id", fmt::format("the ids of its copies include {}, that of instances.{}", instance.id(),
+                            instance.name()));
+    }
+  }
+
+  // An exit may be in any instance, and not in a building, so it is read after those.
+  void read_template_exits() {
+    for (auto& [id, section] : template_sections_) {
+      proto::InstanceTemplate& entry = *world_.definition.add_instance_templates();
+      entry.set_instance(id);
+      section.visit_table("exit", [&](Section& exit) {
+        *entry.mutable_exit() = geometry_.read_outdoor_pose(exit);
+      });
+    }
+    if (template_sections_.empty()) return;
+    proto::Object registry = game::make_account(ObjectId{1}, proto::KIND_ACCOUNT);
+    registry.mutable_data()->set_unique_key(game::instance_registry_key);
+    world_.placements[game::instance_registry_key] = {registry_digest, {std::move(registry)}};
   }
 
   void read_building(Section& section) {
@@ -304,6 +338,7 @@ class WorldParser {
   std::deque<toml::table> documents_;
   std::deque<Section> roots_;
   Section* main_root_ = nullptr;
+  std::map<std::uint32_t, Section> template_sections_;  // By instance.
   GeometryReader geometry_;
   World world_;
 };

@@ -1,5 +1,6 @@
 #include "tests/simulator/world_builder.h"
 
+#include "game/actions/instances.h"
 #include "game/transaction/objects.h"
 #include "protocol/codec/conversions.h"
 #include "tests/support/world_definition.h"
@@ -66,6 +67,15 @@ ObjectId WorldBuilder::add_stack(ObjectId holder, const std::string& type_name,
   stack.mutable_data()->set_public_state(state.SerializeAsString());
   stack.mutable_data()->set_quantity(quantity);
   return add_object(std::move(stack));
+}
+
+ObjectId WorldBuilder::add_instance_template(InstanceId instance, const Pose& exit) {
+  proto::InstanceTemplate& entry = *world_.mutable_definition()->add_instance_templates();
+  entry.set_instance(to_number(instance));
+  *entry.mutable_exit() = to_proto(exit);
+  proto::Object registry = game::make_account(get_next_id(), proto::KIND_ACCOUNT);
+  registry.mutable_data()->set_unique_key(game::instance_registry_key);
+  return add_object(std::move(registry));
 }
 
 ObjectId WorldBuilder::get_next_id() const {

@@ -26,6 +26,8 @@ class WorldBuilder {
   ObjectId add_driving_npc(const Pose& pose, const Pose& waypoint, std::uint32_t speed_mm_per_s);
   ObjectId add_item(ObjectId holder, std::int64_t price);
   ObjectId add_stack(ObjectId holder, const std::string& type_name, std::int64_t quantity);
+  // Call it once. It adds the instance registry.
+  ObjectId add_instance_template(InstanceId instance, const Pose& exit);
 
   [[nodiscard]] const proto::CreateWorld& get_world() const { return world_; }
 

@@ -8,6 +8,7 @@ import { quantaPerMeter } from "./map/snapshot.js";
 const maxCaptionCount = 80;
 const maxCaptionLength = 60;
 const focusColor = "#ffb454";
+const maxCopyCount = 2 ** 24; // The id of a copy is that of its template times this count, plus a serial number.
 const gridStep = 10;
 const font = "12px system-ui, sans-serif";
 const kindColors = { player: "#ffffff", vehicle: "#5cc8ff", npc_vehicle: "#46587c", npc_pedestrian: "#66779b", door: "#c792ea", shop: "#7ee2a8" };
@@ -106,10 +107,12 @@ export class SceneCanvas {
     const step = gridStep * scale;
     for (let x = originX % step; step > 12 && x < clientWidth; x += step) this.#strokeLine([[x, 0], [x, clientHeight]], "#151d2e", 1);
     for (let y = originY % step; step > 12 && y < clientHeight; y += step) this.#strokeLine([[0, y], [clientWidth, y]], "#151d2e", 1);
-    drawLevel(context, this.camera, this.#world, center.instance, fetchRelief);
+    const templateId = Math.floor(center.instance / maxCopyCount);
+    const definedInstance = this.#world.template_ids.includes(templateId) ? templateId : center.instance;
+    drawLevel(context, this.camera, this.#world, definedInstance, fetchRelief);
     context.fillStyle = "#1d2638";
     for (const { instance, footprint } of this.#world.buildings) {
-      if (instance === center.instance) context.fillRect(...this.camera.projectArea(footprint, this.#world.bounds));
+      if (instance === definedInstance) context.fillRect(...this.camera.projectArea(footprint, this.#world.bounds));
     }
     context.beginPath();
     context.arc(...this.#project(center), radius * scale, 0, 2 * Math.PI);

@@ -1,5 +1,5 @@
 // A world defines no roads, so they are drawn along the straight gaps between its buildings.
-import type { Building, Rectangle, World, Zone } from "@nimbara/client";
+import { type Building, getDefinedInstance, type Rectangle, type World, type Zone } from "@nimbara/client";
 import type { LoadedLevel } from "./level.js";
 
 export interface Road extends Rectangle {
@@ -37,7 +37,8 @@ function findGaps(intervals: [number, number][]): [number, number][] {
 
 export function createLayout(world: World, instance: number, level?: LoadedLevel): Layout {
   const { bounds } = world;
-  const buildings = world.buildings.filter((building) => building.instance === instance);
+  const { id } = getDefinedInstance(world, instance);
+  const buildings = world.buildings.filter((building) => building.instance === id);
   const roads = [
     ...findGaps(buildings.map(({ minX, maxX }) => [minX, maxX])).map(([x, half]) => ({
       ...bounds,
@@ -55,10 +56,10 @@ export function createLayout(world: World, instance: number, level?: LoadedLevel
   return {
     isOutdoors: instance === 0,
     bounds,
-    floorHeight: world.levels.get(instance)?.floorHeight ?? 0,
+    floorHeight: world.levels.get(id)?.floorHeight ?? 0,
     level,
     buildings,
-    zones: world.zones.filter((zone) => zone.instance === instance),
+    zones: world.zones.filter((zone) => zone.instance === id),
     roads: instance === 0 ? roads : [],
   };
 }

@@ -1,5 +1,5 @@
 // Downloads the level of the own instance, and derives its model and its collision triangles.
-import type { Client, Rectangle } from "@nimbara/client";
+import { type Client, findLevel, type Rectangle } from "@nimbara/client";
 import { Box3, BufferGeometry, Float32BufferAttribute, InstancedMesh, Matrix4, Mesh, type Object3D, Vector3 } from "three";
 import { MeshBVH } from "three-mesh-bvh";
 import { GLTFLoader } from "three/addons/loaders/GLTFLoader.js";
@@ -92,7 +92,7 @@ export class LevelLoader {
 
   #selectLevel(): void {
     const { levels } = this.#client.world;
-    const reference = levels.get(this.#client.location.instance);
+    const reference = findLevel(this.#client.world, this.#client.location.instance);
     if (reference?.hash === this.#hash) return;
     this.#hash = reference?.hash;
     this.level = undefined;

@@ -1,7 +1,7 @@
 // The server's collision rules (docs/reference/game.md): a point slides along axis-aligned boxes.
 import { getDistance, type Location, QUANTA_PER_METER, type Vector3 } from "./geometry.js";
 import type { WorldObject } from "./objects.js";
-import type { World } from "./world.js";
+import { findLevel, getDefinedInstance, type World } from "./world.js";
 
 /** Only the interior is solid. */
 export interface Box {
@@ -63,8 +63,9 @@ export class ObstacleFinder {
     ) {
       return cache.boxes;
     }
+    const { id } = getDefinedInstance(world, center.instance);
     const boxes = world.buildings
-      .filter(({ instance }) => instance === center.instance)
+      .filter(({ instance }) => instance === id)
       .map(({ minX, minY, maxX, maxY, height }) => ({
         min: { x: minX - QUANTUM, y: minY - QUANTUM, z: -QUANTUM },
         max: { x: maxX, y: maxY, z: height },
@@ -95,7 +96,7 @@ function findHit(from: Vector3, to: Vector3, { min, max }: Box) {
 
 /** Returns the heights that moves can reach. Only the server knows the ground of a level. */
 export function getHeightRange(world: World, location: Location, canFly: boolean): HeightRange {
-  const level = world.levels.get(location.instance);
+  const level = findLevel(world, location.instance);
   if (canFly) return { min: level?.floorHeight ?? 0, max: MAX_ALTITUDE };
   return level ? { min: location.z, max: location.z } : { min: 0, max: world.flightCeiling };
 }

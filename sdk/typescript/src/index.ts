@@ -15,4 +15,5 @@ export type { Inspection, OfferedItem, PrivateState, TradeOffer, TradeSide } fro
 export { SessionEndedError, type SessionEndReason } from "./session_end.js";
 export { type Fields, type Integer, type LargeInteger, makeLargeInteger, type ObjectId, type Value } from "./values.js";
 export type { WebSocketConstructor, WebSocketLike } from "./web_socket.js";
-export type { Appearance, Building, Kind, ObjectType, World, Zone } from "./world.js";
+export { findLevel, getDefinedInstance } from "./world.js";
+export type { Appearance, Building, DefinedInstance, Kind, ObjectType, World, Zone } from "./world.js";

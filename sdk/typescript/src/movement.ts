@@ -20,7 +20,7 @@ import { PREDICTION_HORIZON, Predictor, type Surroundings } from "./prediction.j
 import type * as proto from "./protocol.js";
 import type { ObjectId } from "./values.js";
 import type { View } from "./view.js";
-import type { World } from "./world.js";
+import { findLevel, type World } from "./world.js";
 
 type MoveMessage = Omit<Extract<Request, { case: "move" }>["value"], "$typeName" | "sequence">;
 
@@ -182,7 +182,7 @@ export class Movement {
     }
     return this.#correctionDetector.detectCorrection(
       { location: this.location, tick, lastMoveSequence, isMoving: Math.hypot(velocity.x, velocity.y, velocity.z) > 0 },
-      world.levels.has(this.location.instance),
+      findLevel(world, this.location.instance) !== undefined,
     );
   }
 

@@ -49,6 +49,14 @@ export interface ObjectType {
   appearance: Appearance;
 }
 
+/** An instance that the world's files define. */
+export interface DefinedInstance {
+  id: number;
+  name: string;
+  /** Scripts create copies of it. */
+  isTemplate: boolean;
+}
+
 export interface World {
   name: string;
   bounds: Rectangle;
@@ -56,8 +64,10 @@ export interface World {
   interactionRadius: number;
   /** No move gains height above it. */
   flightCeiling: number;
+  /** By id, with the city as 0. It lacks the copies of templates; see `getDefinedInstance`. */
+  instances: ReadonlyMap<number, DefinedInstance>;
   buildings: readonly Building[];
-  /** By instance. */
+  /** By the id of a defined instance. */
   levels: ReadonlyMap<number, Level>;
   zones: readonly Zone[];
   types: ReadonlyMap<string, ObjectType>;
@@ -71,6 +81,20 @@ export interface World {
 
 /** The type that applies to every player character. */
 export const CHARACTER_TYPE_NAME = "character";
+
+// The id of a copy is that of its template times this count, plus a serial number.
+const MAX_COPY_COUNT = 2 ** 24;
+
+/** Returns the instance whose name, level, buildings and zones apply in `instance`: the template of a copy, or else itself. */
+export function getDefinedInstance(world: World, instance: number): DefinedInstance {
+  const template = world.instances.get(Math.floor(instance / MAX_COPY_COUNT));
+  return template?.isTemplate ? template : (world.instances.get(instance) ?? { id: instance, name: "", isTemplate: false });
+}
+
+/** Returns the level of `instance`, which may be a copy of a template. */
+export function findLevel(world: World, instance: number): Level | undefined {
+  return world.levels.get(getDefinedInstance(world, instance).id);
+}
 
 export function decodeKind(kind: number): Kind {
   return (proto.Kind[kind]?.toLowerCase() ?? "unknown") as Kind;
@@ -116,6 +140,9 @@ export function decodeWorld(definition: proto.WorldDefinition): World {
     stepDurationMs: 1000 / (definition.tickHz || 1),
     interactionRadius: definition.interactionRadiusM,
     flightCeiling: definition.flightCeilingM,
+    instances: new Map(
+      [{ id: 0, name: "city", isTemplate: false }, ...content.instances].map(({ id, name, isTemplate }) => [id, { id, name, isTemplate }]),
+    ),
     buildings: definition.buildings.map(({ instance, footprint, height }) => ({
       ...decodeRectangle(footprint),
       instance,

@@ -4,6 +4,7 @@
 
 #include "game/actions/coupling.h"
 #include "game/actions/privileged_actions.h"
+#include "game/space/instance_table.h"
 #include "game/space/motion.h"
 #include "game/transaction/objects.h"
 #include "protocol/codec/conversions.h"
@@ -44,6 +45,10 @@ void toggle_door(Transaction& transaction, const Object& door) {
 void enter_portal(Transaction& transaction, const Object& portal) {
   const proto::PublicState state = get_public_state(*portal.data);
   require(state.has_destination(), proto::RESULT_WRONG_KIND);
+  // The destination existed when it was set, although this node may not know of it yet.
+  require(InstanceTable(transaction).get_state(InstanceId{state.destination().instance()}) !=
+              CopyState::deleted,
+          proto::RESULT_OUT_OF_RANGE);
   const Object actor = transaction.get_actor();
   require(find_steering(transaction.get_store(), actor).driver == actor.id,
           proto::RESULT_ALREADY_COUPLED);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "game/actions/coupling.h"
+#include "game/actions/instances.h"
 #include "game/actions/presence_queue.h"
 #include "game/space/motion.h"
 #include "game/space/route.h"
@@ -104,11 +105,18 @@ void require_in_bounds(const Transaction& transaction, const Pose& pose) {
           proto::RESULT_OUT_OF_RANGE);
 }
 
+bool has_instance(const Transaction& transaction, InstanceId instance) {
+  return instance == InstanceId{} ||
+         InstanceTable(transaction).get_state(instance) == CopyState::existing ||
+         std::ranges::count(transaction.get_content().get_message().instances(),
+                            to_number(instance), &proto::Content::Instance::id) > 0;
+}
+
 void require_instance(const Transaction& transaction, InstanceId instance, ObjectId occupant) {
   const Object* object = transaction.get_store().find(occupant);
-  require(instance == InstanceId{} || (object != nullptr && object->pose.instance == instance) ||
-              std::ranges::count(transaction.get_content().get_message().instances(),
-                                 to_number(instance), &proto::Content::Instance::id) > 0,
+  require(has_instance(transaction, instance) ||
+              (object != nullptr && object->pose.instance == instance &&
+               InstanceTable(transaction).get_state(instance) != CopyState::deleted),
           proto::RESULT_OUT_OF_RANGE);
 }
 
@@ -144,6 +152,21 @@ void teleport_above_floor(Transaction& transaction, const Object& target, Pose d
   teleport(transaction, target, destination);
 }
 
+void set_portal_destination(Transaction& transaction, const Object& portal,
+                            const std::optional<Pose>& destination) {
+  require(get_kind(portal) == proto::KIND_DOOR || get_kind(portal) == proto::KIND_PROP,
+          proto::RESULT_WRONG_KIND);
+  proto::PublicState state = get_public_state(*portal.data);
+  state.clear_destination();
+  if (destination) {
+    require_in_bounds(transaction, *destination);
+    require_instance(transaction, destination->instance, portal.id);
+    *state.mutable_destination() = to_proto(
+        Pose{destination->instance, destination->position, /*velocity=*/{}, destination->heading});
+  }
+  transaction.set_state(portal.id, state);
+}
+
 void set_route(Transaction& transaction, const Object& npc, const proto::Route& route) {
   proto::ServerState state = get_server_state(*npc.data);
   *state.mutable_route() = validate_route(transaction, get_kind(npc), npc.pose.instance, route);
@@ -176,6 +199,7 @@ ObjectId create_object(Transaction& transaction, const Object& holder,
 
 void delete_object(Transaction& transaction, const Object& target) {
   require(get_kind(target) != proto::KIND_PLAYER_CHARACTER, proto::RESULT_WRONG_KIND);
+  require(target.data->unique_key() != instance_registry_key, proto::RESULT_NOT_PERMITTED);
   remove_couplings(transaction, target.id);
   transaction.delete_with_contents(target.id);
 }

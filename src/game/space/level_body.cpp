@@ -29,7 +29,7 @@ std::vector<level::Triangle> collect_box_triangles(const ObstacleMap& obstacles,
       level::append_box_triangles({corner + box.min, corner + box.max}, triangles);
     }
   };
-  obstacles.get_terrain().get_buildings().visit_boxes({pose.instance, corner}, diagonal, add_box);
+  obstacles.get_terrain().visit_buildings({pose.instance, corner}, diagonal, add_box);
   obstacles.visit_doors({pose.instance, corner}, diagonal, add_box);
   return triangles;
 }

@@ -17,7 +17,7 @@ bool ObstacleMap::crosses_box(const Pose& pose, Vector3 end) const {
     is_obstructed =
         is_obstructed || (!box.contains(line) && clip_displacement(line, {&box, 1}) != line);
   };
-  terrain_.get_buildings().visit_boxes(pose, line, check_box);
+  terrain_.visit_buildings(pose, line, check_box);
   visit_doors(pose, line, check_box);
   return is_obstructed;
 }
@@ -25,7 +25,7 @@ bool ObstacleMap::crosses_box(const Pose& pose, Vector3 end) const {
 bool ObstacleMap::is_inside_box(const Pose& pose) const {
   bool is_inside = false;
   const auto check_box = [&](ObjectId /*id*/, const Box& box) { is_inside |= box.contains({}); };
-  terrain_.get_buildings().visit_boxes(pose, {}, check_box);
+  terrain_.visit_buildings(pose, {}, check_box);
   visit_doors(pose, {}, check_box);
   return is_inside;
 }

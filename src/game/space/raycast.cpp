@@ -18,7 +18,7 @@ std::optional<level::RayHit> cast_ray(const Terrain& terrain, const Pose& start,
                    {1.0 * normal.x, 1.0 * normal.y, 1.0 * normal.z}};
   };
   const Vector3 line = end - start.position;
-  terrain.get_buildings().visit_boxes(start, line, [&](ObjectId /*id*/, const Box& box) {
+  terrain.visit_buildings(start, line, [&](ObjectId /*id*/, const Box& box) {
     ++test_count;
     const std::optional<BoxHit> hit = find_box_hit(line, box);
     if (!hit) return;

@@ -30,7 +30,8 @@ Vector3 clamp_position(const Rectangle& bounds, std::int32_t floor_height, Vecto
 const proto::Level* find_level_definition(const proto::WorldDefinition& definition,
                                           InstanceId instance) {
   const auto level =
-      std::ranges::find(definition.levels(), to_number(instance), &proto::Level::instance);
+      std::ranges::find(definition.levels(), to_number(get_defined_instance(definition, instance)),
+                        &proto::Level::instance);
   return level == definition.levels().end() ? nullptr : &*level;
 }
 
@@ -47,6 +48,8 @@ Terrain::Terrain(const proto::WorldDefinition& definition, level::LevelSet level
       levels_(std::move(levels)) {
   for (const proto::Level& level : definition.levels())
     floor_heights_[InstanceId{level.instance()}] = level.floor_height();
+  for (const proto::InstanceTemplate& entry : definition.instance_templates())
+    template_ids_.set(entry.instance());
   ObjectId id{};
   for (const proto::Building& building : definition.buildings()) {
     // A footprint includes its minimum edges, and a Box excludes all its faces.
@@ -62,12 +65,12 @@ Terrain::Terrain(const proto::WorldDefinition& definition, level::LevelSet level
 }
 
 const level::LoadedLevel* Terrain::find_level(InstanceId instance) const {
-  const auto entry = levels_.find(instance);
+  const auto entry = levels_.find(resolve_copy(instance));
   return entry == levels_.end() ? nullptr : &entry->second;
 }
 
 std::int32_t Terrain::get_floor_height(InstanceId instance) const {
-  const auto entry = floor_heights_.find(instance);
+  const auto entry = floor_heights_.find(resolve_copy(instance));
   return entry == floor_heights_.end() ? 0 : entry->second;
 }
 

@@ -1,8 +1,12 @@
-// The static geometry of a world: its bounds, its buildings and its levels.
+// The static geometry of a world: its bounds, its buildings and its levels. A copy of a template
+// has the template's.
 #pragma once
+
+#include <bitset>
 
 #include "game/space/obstacles.h"
 #include "level/loaded_level.h"
+#include "protocol/codec/instance_ids.h"
 
 namespace nimbara::game {
 
@@ -25,7 +29,11 @@ class Terrain {
   [[nodiscard]] const level::LoadedLevel* find_level(InstanceId instance) const;
 
   [[nodiscard]] const Rectangle& get_bounds() const { return bounds_; }
-  [[nodiscard]] const ObstacleGrid& get_buildings() const { return buildings_; }
+  // As ObstacleGrid::visit_boxes.
+  template <typename Visitor>
+  void visit_buildings(const Pose& pose, Vector3 displacement, const Visitor& visit) const {
+    buildings_.visit_boxes({resolve_copy(pose.instance), pose.position}, displacement, visit);
+  }
   [[nodiscard]] std::int32_t get_floor_height(InstanceId instance) const;
   [[nodiscard]] Vector3 clamp_position(InstanceId instance, Vector3 position) const;
   // Shortens the components of `displacement` that lead out of the bounds, or further out.
@@ -36,8 +44,8 @@ class Terrain {
   // level they also block a body whose feet are below them, unless its head is too.
   template <typename Visitor>
   void visit_blocking_boxes(const Pose& pose, Vector3 displacement, const Visitor& visit) const {
-    buildings_.visit_boxes(pose, displacement, [&](ObjectId /*id*/, Box box) {
-      if (levels_.contains(pose.instance)) box.min.z -= headroom;
+    visit_buildings(pose, displacement, [&](ObjectId /*id*/, Box box) {
+      if (levels_.contains(resolve_copy(pose.instance))) box.min.z -= headroom;
       visit(box);
     });
   }
@@ -49,8 +57,15 @@ class Terrain {
  private:
   static const std::int32_t headroom;
 
+  // As get_defined_instance.
+  [[nodiscard]] InstanceId resolve_copy(InstanceId instance) const {
+    const InstanceId range_template = get_range_template(instance);
+    return template_ids_[to_number(range_template)] ? range_template : instance;
+  }
+
   Rectangle bounds_;
   std::int32_t flight_ceiling_;
+  std::bitset<max_template_id + 1> template_ids_;
   ObstacleGrid buildings_;
   level::LevelSet levels_;
   std::map<InstanceId, std::int32_t> floor_heights_;

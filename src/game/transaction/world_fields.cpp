@@ -7,8 +7,9 @@ namespace {
 
 constexpr int max_assignment_count = 64;
 
-const proto::WorldField* find_current_field(const Transaction& transaction,
-                                            const std::string& name) {
+}  // namespace
+
+const proto::WorldField* find_world_field(const Transaction& transaction, const std::string& name) {
   const auto& assignments = transaction.get_record().world_fields();
   const auto latest = std::find_if(assignments.rbegin(), assignments.rend(),
                                    [&](const auto& field) { return field.name() == name; });
@@ -17,10 +18,20 @@ const proto::WorldField* find_current_field(const Transaction& transaction,
   return fields == nullptr ? nullptr : fields->find_field(name);
 }
 
-}  // namespace
+void assign_world_field(Transaction& transaction, const std::string& name, std::string value,
+                        std::uint64_t version) {
+  require_within_limit(transaction.get_record().world_fields_size() < max_assignment_count,
+                       "'{}' exceeds the limit of {} assignments of world fields and changes of "
+                       "instances in one handler",
+                       name, max_assignment_count);
+  proto::WorldField& assignment = *transaction.get_record().add_world_fields();
+  assignment.set_name(name);
+  assignment.set_value(std::move(value));
+  assignment.set_version(version);
+}
 
 proto::Value get_world_field(const Transaction& transaction, const proto::FieldDefinition& field) {
-  return read_world_field(field, find_current_field(transaction, field.name()));
+  return read_world_field(field, find_world_field(transaction, field.name()));
 }
 
 void set_world_field(Transaction& transaction, const proto::FieldDefinition& field,
@@ -28,13 +39,7 @@ void set_world_field(Transaction& transaction, const proto::FieldDefinition& fie
   require_within_limit(value.ByteSizeLong() <= max_world_field_byte_count,
                        "world field '{}' would take {} bytes; the limit is {}", field.name(),
                        value.ByteSizeLong(), max_world_field_byte_count);
-  require_within_limit(transaction.get_record().world_fields_size() < max_assignment_count,
-                       "world field '{}' exceeds the limit of {} assignments in one handler",
-                       field.name(), max_assignment_count);
-  proto::WorldField& assignment = *transaction.get_record().add_world_fields();
-  assignment.set_name(field.name());
-  assignment.set_value(value.SerializeAsString());
-  assignment.set_version(version);
+  assign_world_field(transaction, field.name(), value.SerializeAsString(), version);
 }
 
 bool has_assigned_world_field(const Transaction& transaction, const std::string& name) {

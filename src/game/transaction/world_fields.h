@@ -5,6 +5,13 @@
 
 namespace nimbara::game {
 
+// Returns the transaction's latest assignment, or else the saved one; null if there is neither.
+[[nodiscard]] const proto::WorldField* find_world_field(const Transaction& transaction,
+                                                        const std::string& name);
+// `value` has at most max_world_field_byte_count bytes. Throws Refusal.
+void assign_world_field(Transaction& transaction, const std::string& name, std::string value,
+                        std::uint64_t version);
+
 [[nodiscard]] proto::Value get_world_field(const Transaction& transaction,
                                            const proto::FieldDefinition& field);
 // `value` has the field's type, or is nil for its default. Throws Refusal.

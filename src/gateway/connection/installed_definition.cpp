@@ -29,7 +29,7 @@ void InstalledDefinition::set_levels(std::shared_ptr<const GatewayLevels> levels
 
 const game::Terrain* InstalledDefinition::find_terrain(InstanceId instance) const {
   const proto::Level* level = game::find_level_definition(message_, instance);
-  const auto loaded = levels_->model_hashes.find(instance);
+  const auto loaded = levels_->model_hashes.find(get_defined_instance(message_, instance));
   const bool is_current = loaded == levels_->model_hashes.end()
                               ? level == nullptr
                               : level != nullptr && level->model().hash() == loaded->second;

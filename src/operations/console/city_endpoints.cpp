@@ -33,11 +33,15 @@ HttpResponse describe_world(Backend& backend, const ApiRequest& /*request*/) {
   geometry.mutable_buildings()->Swap(definition.mutable_buildings());
   for (const proto::Level& level : definition.levels())
     *geometry.add_levels() = identify_level(level);
+  json template_ids = json::array();
+  for (const proto::InstanceTemplate& entry : definition.instance_templates())
+    template_ids.push_back(entry.instance());
   json world = json::parse(nimbara::format_json(geometry));
   return make_json_response({{"name", content.name()},
                              {"bounds", world["bounds"]},
                              {"buildings", world["buildings"]},
                              {"levels", world["levels"]},
+                             {"template_ids", template_ids},
                              {"types", types}});
 }
 

@@ -15,6 +15,8 @@ proto::WorldDefinition make_client_definition(proto::WorldDefinition definition)
   for (proto::District& district : *definition.mutable_districts()) {
     district.clear_replica_addresses();
   }
+  for (proto::InstanceTemplate& entry : *definition.mutable_instance_templates())
+    entry.clear_exit();
   for (proto::Level& level : *definition.mutable_levels()) {
     level.mutable_model()->clear_chunk_hashes();
     level.clear_collision();

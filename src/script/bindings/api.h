@@ -13,6 +13,7 @@ void open_access_functions(lua_State* state);
 void open_query_functions(lua_State* state);
 void open_spatial_functions(lua_State* state);
 void open_level_functions(lua_State* state);
+void open_instance_functions(lua_State* state);
 
 // Sets the metatable of objects.
 void open_object_properties(lua_State* state);
@@ -24,9 +25,13 @@ int call_protected(lua_State* state);
 [[nodiscard]] proto::Kind parse_kind(std::string_view name);
 
 void push_position(lua_State* state, const Pose& pose);
+// Reads the id or the name of an instance. Nil is the city.
+[[nodiscard]] InstanceId read_instance(lua_State* state, int index);
+// Ends the handler if `instance` may be a copy of whose creation the node has yet to learn.
+void await_instance(lua_State* state, InstanceId instance);
 // Reads a Position, or takes the pose of an object's root.
 [[nodiscard]] Pose read_pose(lua_State* state, int index);
-// Like read_pose, for the destination of a placement.
+// Like read_pose, for the destination of a placement. It calls await_instance.
 [[nodiscard]] Pose read_destination(lua_State* state, int index);
 // Refuses an amount that is negative, or above the balance of `payer`.
 [[nodiscard]] std::int64_t read_payment(lua_State* state, int index, const Object& payer);

@@ -6,10 +6,12 @@
 #include "game/actions/coupling.h"
 #include "game/actions/doors.h"
 #include "game/actions/health.h"
+#include "game/actions/privileged_actions.h"
 #include "game/actions/users.h"
 #include "game/items/stacks.h"
 #include "game/transaction/objects.h"
 #include "protocol/codec/accounts.h"
+#include "protocol/codec/conversions.h"
 #include "script/bindings/api.h"
 #include "script/bindings/source_checks.h"
 
@@ -57,6 +59,9 @@ bool push_public_property(lua_State* state, const Object& object, std::string_vi
     lua_pushboolean(state, public_state.is_frozen());
   } else if (name == "lock_name") {
     push_string(state, public_state.lock_name());
+  } else if (name == "destination") {
+    public_state.has_destination() ? push_position(state, from_proto(public_state.destination()))
+                                   : lua_pushnil(state);
   } else if (name == "health") {
     lua_pushinteger(state, has_health ? game::get_health(public_state) : 0);
   } else if (name == "max_health") {
@@ -141,6 +146,12 @@ int set_property(lua_State* state, Invocation& invocation) {
   invocation.require_writable(object.id);
   if (name == "is_locked") {
     game::set_locked(invocation.get_transaction(), object.id, read_boolean(state, 3));
+    return 0;
+  }
+  if (name == "destination") {
+    game::set_portal_destination(
+        invocation.get_transaction(), object,
+        lua_isnil(state, 3) ? std::nullopt : std::optional(read_destination(state, 3)));
     return 0;
   }
   proto::PublicState public_state = game::get_public_state(*object.data);

@@ -21,22 +21,6 @@ constexpr double heading_units_per_degree = 65'536 / 360.0;
 // Independent of the number of objects that the node happens to hold.
 constexpr std::int64_t nearby_search_cost = 20'000;
 
-InstanceId read_instance(lua_State* state, int index) {
-  if (lua_isnil(state, index)) return {};
-  if (lua_type(state, index) != LUA_TSTRING) {
-    return InstanceId{static_cast<std::uint32_t>(
-        read_number(state, index, "instance", 0, std::numeric_limits<std::uint32_t>::max()))};
-  }
-  const auto& instances =
-      Invocation::get(state).get_transaction().get_content().get_message().instances();
-  const std::string_view name = get_string(state, index);
-  if (name == "city") return {};
-  const auto instance = std::ranges::find(instances, name, &proto::Content::Instance::name);
-  if (instance == instances.end())
-    raise_error(state, fmt::format("the world has no instance '{}'", name));
-  return InstanceId{instance->id()};
-}
-
 Object read_positioned_root(lua_State* state, int index) {
   Invocation& invocation = Invocation::get(state);
   Object root = invocation.get_transaction().get_store().get_root(invocation.read_object(index));
@@ -233,6 +217,22 @@ int find_nearby(lua_State* state, Invocation& invocation) {
 
 }  // namespace
 
+InstanceId read_instance(lua_State* state, int index) {
+  if (lua_isnil(state, index)) return {};
+  if (lua_type(state, index) != LUA_TSTRING) {
+    return InstanceId{static_cast<std::uint32_t>(
+        read_number(state, index, "instance", 0, std::numeric_limits<std::uint32_t>::max()))};
+  }
+  const auto& instances =
+      Invocation::get(state).get_transaction().get_content().get_message().instances();
+  const std::string_view name = get_string(state, index);
+  if (name == "city") return {};
+  const auto instance = std::ranges::find(instances, name, &proto::Content::Instance::name);
+  if (instance == instances.end())
+    raise_error(state, fmt::format("the world has no instance '{}'", name));
+  return InstanceId{instance->id()};
+}
+
 void push_position(lua_State* state, const Pose& pose) {
   lua_createtable(state, 0, 5);
   for (const auto& [name, number] : {std::pair{"x", to_meters(pose.position.x)},
@@ -247,8 +247,12 @@ void push_position(lua_State* state, const Pose& pose) {
 }
 
 Pose read_destination(lua_State* state, int index) {
-  if (!lua_islightuserdata(state, index)) return read_pose(state, index);
-  return Invocation::get(state).read_root_coordinates(read_positioned_root(state, index));
+  const Pose pose =
+      lua_islightuserdata(state, index)
+          ? Invocation::get(state).read_root_coordinates(read_positioned_root(state, index))
+          : read_pose(state, index);
+  await_instance(state, pose.instance);
+  return pose;
 }
 
 Pose read_pose(lua_State* state, int index) {

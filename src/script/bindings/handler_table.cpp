@@ -30,6 +30,7 @@ constexpr std::pair<const char*, HandlerType> functions[] = {
     {"on_incapacitation", HandlerType::incapacitation},
     {"on_movement_violation", HandlerType::movement_violation},
     {"on_staff_return", HandlerType::staff_return},
+    {"on_eviction", HandlerType::eviction},
 };
 
 // Returns an error message, or "" if `name` suits a handler of that type.
@@ -43,6 +44,11 @@ std::string check_name(const game::Content& content, HandlerType type, const std
     if (std::ranges::count(content.get_message().zones(), name, &proto::Zone::name) == 0) {
       return fmt::format("the world has no zone '{}'", name);
     }
+  } else if (type == HandlerType::eviction) {
+    const auto& instances = content.get_message().instances();
+    const auto instance = std::ranges::find(instances, name, &proto::Content::Instance::name);
+    if (instance == instances.end() || !instance->is_template())
+      return fmt::format("the world has no instance '{}' with is_template", name);
   } else if (type == HandlerType::create || type == HandlerType::migration) {
     const proto::TypeDefinition* definition = content.find_type(name);
     if (type == HandlerType::create && name == game::character_type_name) return "";
@@ -139,7 +145,8 @@ int HandlerTable::register_handler(lua_State* state) {
   const auto& content = *static_cast<game::Content*>(lua_touserdata(state, lua_upvalueindex(2)));
   const auto type = static_cast<HandlerType>(lua_tointeger(state, lua_upvalueindex(3)));
   const bool has_name = type != HandlerType::login && type != HandlerType::logout &&
-                        type != HandlerType::key_claim && type <= HandlerType::migration;
+                        type != HandlerType::key_claim &&
+                        (type <= HandlerType::migration || type == HandlerType::eviction);
   const std::string name = has_name ? read_name(state, 1) : "";
   if (const std::string error = check_name(content, type, name); !error.empty()) {
     raise_error(state, error);

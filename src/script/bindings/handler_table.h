@@ -34,6 +34,7 @@ enum class HandlerType : std::uint8_t {
   before_login,
   before_character_delete,
   staff_return,
+  eviction,
 };
 
 // Returns a text such as "on_timer('expire')".

@@ -50,6 +50,9 @@ class Host {
   // whose transactions no log saves.
   [[nodiscard]] virtual std::optional<std::uint64_t> request_world_field_version() { return 1; }
 
+  // The next run waits until the node's game::InstanceTable has this many changes.
+  virtual void request_instance_changes(std::uint64_t /*change_count*/) {}
+
   // An object was saved under a later definition than the one of the running scripts.
   virtual void request_later_definition() = 0;
   // Returns whether the transaction of the previous run was refused after the handler had ended.

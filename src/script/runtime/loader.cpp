@@ -88,6 +88,7 @@ void open_environment(lua_State* state, HandlerTable& handlers, const game::Cont
   open_access_functions(state);
   open_spatial_functions(state);
   open_level_functions(state);
+  open_instance_functions(state);
   lua_setglobal(state, "nimbara");
 
   lua_pushglobaltable(state);

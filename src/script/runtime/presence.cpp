@@ -5,6 +5,7 @@
 #include "game/actions/presence_queue.h"
 #include "game/transaction/presence_reserve.h"
 #include "protocol/codec/conversions.h"
+#include "protocol/codec/instance_ids.h"
 #include "script/bindings/saved_state.h"
 #include "script/sandbox/limits.h"
 
@@ -68,15 +69,24 @@ void remove_presence_change(proto::PresenceState& state, int index) {
 PresenceRules::PresenceRules(const game::Content& content, const HandlerTable& handlers,
                              std::uint64_t definition_version)
     : handlers_(handlers), definition_version_(definition_version) {
+  std::set<std::uint32_t> template_ids;
+  for (const proto::Content::Instance& instance : content.get_message().instances()) {
+    if (instance.is_template()) template_ids.insert(instance.id());
+  }
   for (const proto::Zone& zone : content.get_message().zones()) {
     if (!handlers.find(HandlerType::zone_enter, zone.name()).empty() ||
         !handlers.find(HandlerType::zone_leave, zone.name()).empty()) {
       zones_.push_back({zone.name(), InstanceId{zone.instance()}, from_proto(zone.area()),
                         zone.has_min_z() ? zone.min_z() : INT32_MIN,
-                        zone.has_max_z() ? zone.max_z() : INT32_MAX});
+                        zone.has_max_z() ? zone.max_z() : INT32_MAX,
+                        template_ids.contains(zone.instance())});
     }
   }
   std::ranges::sort(zones_, {}, &Zone::name);
+}
+
+bool PresenceRules::Zone::applies_to_instance(InstanceId other) const {
+  return other == instance || (is_in_template && get_range_template(other) == instance);
 }
 
 std::int64_t PresenceRules::get_clearance(const Pose& pose) const {
@@ -84,11 +94,13 @@ std::int64_t PresenceRules::get_clearance(const Pose& pose) const {
   const std::int64_t y = pose.position.y;
   const std::int64_t z = pose.position.z;
   std::int64_t clearance = std::numeric_limits<std::int64_t>::max();
-  for (const auto& [name, instance, area, min_z, max_z] : zones_) {
-    if (instance != pose.instance) continue;
+  for (const Zone& zone : zones_) {
+    if (!zone.applies_to_instance(pose.instance)) continue;
+    const Rectangle& area = zone.area;
     // Positive outside the zone.
-    const std::int64_t distance = std::max({area.min_x - x, x + 1 - area.max_x, area.min_y - y,
-                                            y + 1 - area.max_y, min_z - z, z + 1 - max_z});
+    const std::int64_t distance =
+        std::max({area.min_x - x, x + 1 - area.max_x, area.min_y - y, y + 1 - area.max_y,
+                  zone.min_z - z, z + 1 - zone.max_z});
     clearance = std::min(clearance, distance > 0 ? distance - 1 : -distance);
   }
   return clearance;
@@ -96,10 +108,10 @@ std::int64_t PresenceRules::get_clearance(const Pose& pose) const {
 
 std::vector<std::string> PresenceRules::find_zones(const Pose& pose) const {
   std::vector<std::string> names;
-  for (const auto& [name, instance, area, min_z, max_z] : zones_) {
-    if (instance == pose.instance && area.contains(pose.position) && pose.position.z >= min_z &&
-        pose.position.z < max_z) {
-      names.push_back(name);
+  for (const Zone& zone : zones_) {
+    if (zone.applies_to_instance(pose.instance) && zone.area.contains(pose.position) &&
+        pose.position.z >= zone.min_z && pose.position.z < zone.max_z) {
+      names.push_back(zone.name);
     }
   }
   return names;

@@ -44,6 +44,9 @@ class PresenceRules {
     Rectangle area;
     std::int64_t min_z = 0;
     std::int64_t max_z = 0;  // Excluded.
+    bool is_in_template = false;
+
+    [[nodiscard]] bool applies_to_instance(InstanceId other) const;
   };
 
   class Recorder;

@@ -78,6 +78,8 @@ class Runtime {
   // Ends the oldest key claim of `claimant`, which is the actor or one of its contents.
   [[nodiscard]] Outcome run_claim_outcome(game::Transaction& transaction, Host& host,
                                           ObjectId claimant, bool is_granted);
+  // Runs on_eviction for the actor, which is in a deleted instance, and then game::evict_group.
+  [[nodiscard]] Outcome run_eviction(game::Transaction& transaction, Host& host);
   // `due_time_us` is that of `timer` after any postponement.
   [[nodiscard]] Outcome run_timer(game::Transaction& transaction, Host& host, const Timer& timer,
                                   std::int64_t due_time_us);

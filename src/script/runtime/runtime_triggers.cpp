@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/planted_bugs.h"
+#include "game/actions/instances.h"
 #include "game/actions/messages.h"
 #include "game/actions/users.h"
 #include "game/items/stacks.h"
@@ -73,6 +74,23 @@ Outcome Runtime::run_claim_outcome(game::Transaction& transaction, Host& host, O
     transaction.set_state(claimant, game::make_unclaimed_state(item));
   }
   return run_call(transaction, host, make_claim_call(claimant, key, is_granted));
+}
+
+// A handler that fails neither strands the group nor lets it be deleted.
+Outcome Runtime::run_eviction(game::Transaction& transaction, Host& host) {
+  const Object root = transaction.get_actor();
+  const auto& instances = transaction.get_content().get_message().instances();
+  const auto instance = std::ranges::find(
+      instances, to_number(get_range_template(root.pose.instance)), &proto::Content::Instance::id);
+  if (instance == instances.end()) return {.is_postponed = true};  // Later scripts have it.
+  Outcome outcome;
+  if (!handlers_.find(HandlerType::eviction, instance->name()).empty()) {
+    outcome =
+        invoke_call(transaction, host, make_call(HandlerType::eviction, instance->name(), root.id));
+  }
+  if (!outcome.must_rerun)
+    game::evict_group(transaction, root.id, outcome.result.code() == proto::RESULT_OK);
+  return outcome;
 }
 
 Outcome Runtime::run_timer(game::Transaction& transaction, Host& host, const Timer& timer,

@@ -15,6 +15,7 @@ struct RetryKey {
   enum class Type : std::uint8_t {
     conversion,
     creation,
+    eviction,
     presence,
     kept_call,
     claim,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "game/space/instance_table.h"
 #include "objects/id_key.h"
 #include "script/sandbox/limits.h"
 #include "simulation/feed/ghost_feed.h"
@@ -146,6 +147,12 @@ std::optional<std::uint64_t> ScriptJob::request_world_field_version() {
   if (const proto::WorldFieldVersion* answer = find_answer()) return answer->version();
   request_condition([=] { return find_answer() != nullptr; });
   return std::nullopt;
+}
+
+void ScriptJob::request_instance_changes(std::uint64_t change_count) {
+  request_condition([&fields = context_.world_fields, change_count] {
+    return game::InstanceTable(fields).count_changes() >= change_count;
+  });
 }
 
 void ScriptJob::request_event_barrier() {

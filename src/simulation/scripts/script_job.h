@@ -41,6 +41,7 @@ class ScriptJob final : public script::Host {
                                                     std::span<const ObjectId> parties) override;
   void request_migration(ObjectId id, std::uint32_t state_version) override;
   std::optional<std::uint64_t> request_world_field_version() override;
+  void request_instance_changes(std::uint64_t change_count) override;
   void request_later_definition() override {
     request_ = DefinitionRequest{context_.scripts.get_definition_version()};
   }

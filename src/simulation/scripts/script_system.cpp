@@ -147,7 +147,10 @@ RootScriptState ScriptSystem::parse_state(const Object& root) const {
 
 Progress ScriptSystem::run_first_source(const Object& root) {
   if (context_.scripts.is_unavailable()) return Progress::idle;
-  if (context_.scripts.get_runtime() == nullptr) return messages_.run_next_message(root.id);
+  if (context_.scripts.get_runtime() == nullptr) {
+    const Progress progress = evictions_.run_next_handler({root.id});
+    return progress != Progress::idle ? progress : messages_.run_next_message(root.id);
+  }
   const RootScriptState state = parse_state(root);
   for (HandlerSource* source : sources_) {
     if (const Progress progress = source->run_next_handler(state); progress != Progress::idle)

@@ -5,6 +5,7 @@
 #include "simulation/scripts/claim_source.h"
 #include "simulation/scripts/conversion_source.h"
 #include "simulation/scripts/creation_source.h"
+#include "simulation/scripts/eviction_source.h"
 #include "simulation/scripts/kept_call_source.h"
 #include "simulation/scripts/message_source.h"
 #include "simulation/scripts/presence_source.h"
@@ -78,14 +79,15 @@ class ScriptSystem {
   HandlerContext shared_{context_, writer_, jobs_, retries_, due_ids_};
   ConversionSource conversions_{shared_};
   CreationSource creations_{shared_};
+  EvictionSource evictions_{shared_};
   PresenceSource presence_{shared_};
   KeptCallSource kept_calls_{shared_};
   ClaimSource claims_{shared_};
   TimerSource timers_{shared_};
   MessageSource messages_{shared_};
   // In descending priority.
-  std::array<HandlerSource*, 7> sources_{&conversions_, &creations_, &presence_, &kept_calls_,
-                                         &claims_,      &timers_,    &messages_};
+  std::array<HandlerSource*, 8> sources_{&conversions_, &creations_, &evictions_, &presence_,
+                                         &kept_calls_,  &claims_,    &timers_,    &messages_};
 };
 
 }  // namespace nimbara::simulation

@@ -32,7 +32,7 @@ await test("every block of world files is valid", async () => {
   const world = await createStarterWorld({});
   const settings = fs.readFileSync(`${world.directory}/world.toml`, "utf8").replace(/^\[players\]\n(.+\n)*/m, "");
   fs.mkdirSync(`${world.directory}/map`);
-  for (const name of ["city", "casino"]) fs.copyFileSync(`${ROOT}/tests/system/play/terrace.glb`, `${world.directory}/map/${name}.glb`);
+  for (const name of ["city", "casino", "studio"]) fs.copyFileSync(`${ROOT}/tests/system/play/terrace.glb`, `${world.directory}/map/${name}.glb`);
   world.writeFiles(Object.fromEntries(Object.entries(makeWardrobeFiles()).filter(([name]) => name.startsWith("client/"))));
   // blender.md has a whole world.toml, which tests/system/play/level_test.js runs.
   for (const [page, block] of findBlocks("toml", (text) => !isClusterConfiguration(text) && !isLoginConfiguration(text) && !text.includes("bounds_m"))) {
@@ -65,7 +65,7 @@ await test("the login service accepts every block of login.toml", async () => {
 
 await test("every script loads, and calls only declared functions", async () => {
   const declarations = fs.readFileSync(`${ROOT}/sdk/lua/nimbara.lua`, "utf8");
-  const world = await createStarterWorld({});
+  const world = await createStarterWorld({ "world/studio.toml": "instances.studio = { id = 2, is_template = true, exit = { position_m = [1, 1] } }" });
   const types = fs.readFileSync(`${world.directory}/world/types.toml`, "utf8");
   for (const [page, block] of findBlocks("lua", (text) => !text.includes("test.define"))) {
     const version = block.match(/define_migration\("character", (\d+)/)?.[1] ?? 1;

@@ -162,6 +162,18 @@ TEST_F(ChangePlannerTest, InstanceCanBeRenamedButKeepsItsId) {
   EXPECT_TRUE(plan_next_change());
 }
 
+TEST_F(ChangePlannerTest, FirstTemplateCreatesTheRegistryAndStaysATemplate) {
+  apply_files();
+  const std::string settings = "is_template = true, exit = { position_m = [1, 1] } }\n";
+  std::string& text = files["world/more.toml"] = "instances.cellar = { id = 77, " + settings;
+  EXPECT_THAT(apply_files().created_keys, ElementsAre("nimbara:instances"));
+  text += "instances.attic = { id = 78, " + settings;
+  EXPECT_THAT(apply_files().created_keys, testing::IsEmpty());
+
+  text = "instances = { cellar.id = 77, attic.id = 78 }";
+  EXPECT_THAT([&] { plan_next_change(); }, throws_error_containing("lacks is_template"));
+}
+
 TEST_F(ChangePlannerTest, ManyPlacementsTakeSeveralChanges) {
   std::string& text = files["world/placements.toml"] = "";
   for (int index = 0; index < 10; ++index) {

@@ -65,6 +65,22 @@ TEST(WorldFilesTest, DividesAQuantityIntoStacksAndStoresFieldsByVisibility) {
   EXPECT_EQ(objects[3].holder(), 1U);
 }
 
+TEST(WorldFilesTest, TemplateNeedsALowIdAFreeRangeAndAnExit) {
+  const std::string header = "[instances.x]\nis_template = true\n";
+  const std::string exit = "exit = { position_m = [1, 1] }\n";
+  EXPECT_EQ(describe_errors(header + exit + "id = 127"), "");
+  EXPECT_THAT(describe_errors(header + exit + "id = 128"), HasSubstr("template is at most 127"));
+  EXPECT_THAT(describe_errors(header + "id = 2"),
+              HasSubstr("x.exit: this required key is missing"));
+  EXPECT_THAT(describe_errors(header + "id = 2\nexit = { position_m = [-1, 1] }"),
+              HasSubstr("instances.x.exit.position_m: [-1, 1, 0] is outside"));
+  EXPECT_THAT(describe_errors("[instances.x]\nid = 2\n" + exit), HasSubstr("with is_template"));
+  EXPECT_THAT(describe_errors(header + exit + "id = 2\n[instances.y]\nid = 33554440"),
+              HasSubstr("the ids of its copies include 33554440, that of instances.y"));
+  EXPECT_THAT(describe_errors("nimbara.on_eviction('apartment', print)", "scripts/x.lua"),
+              HasSubstr("no instance 'apartment' with is_template"));
+}
+
 TEST(WorldFilesTest, NamesFileLineAndCause) {
   const std::string door = "[placements.x]\ntype = 'door'\n";
   const std::string shop = "[placements.x]\ntype = 'shop'\nposition_m = [1, 1]\n";

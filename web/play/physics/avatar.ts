@@ -1,6 +1,6 @@
 // Connects the page's physics to the city, as a game engine would: it simulates the own body,
 // reports its pose, and moves it back at a correction. A body at rest sleeps, and follows the saved pose.
-import { type Client, getDistance, getTurn, type Location, type Pose, type WorldObject } from "@nimbara/client";
+import { type Client, findLevel, getDistance, getTurn, type Location, type Pose, type WorldObject } from "@nimbara/client";
 import { MathUtils, Vector3 } from "three";
 import type { LevelLoader } from "../level.js";
 import { Body, JUMP_HEIGHT } from "./body.js";
@@ -110,7 +110,7 @@ export class Avatar {
 
   startJump(): void {
     const { world, location } = this.#client;
-    const hasHeadroom = world.levels.has(location.instance) || location.z + JUMP_HEIGHT <= world.flightCeiling;
+    const hasHeadroom = findLevel(world, location.instance) !== undefined || location.z + JUMP_HEIGHT <= world.flightCeiling;
     if (hasHeadroom && !findOwnVehicle(this.#client) && this.#wakeBody()) this.#body.startJump();
   }
 
@@ -189,7 +189,7 @@ export class Avatar {
     const solids: Solids = {
       triangles: this.#levelLoader.level?.triangles,
       boxes: steering.obstacles,
-      floorHeight: world.levels.get(location.instance)?.floorHeight ?? 0,
+      floorHeight: findLevel(world, location.instance)?.floorHeight ?? 0,
       bounds: world.bounds,
     };
     const maxSpeed = SPEED_LIMIT_FRACTION * steering.maxSpeed;
