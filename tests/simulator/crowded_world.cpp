@@ -65,6 +65,42 @@ constexpr const char* script_source = R"(
     nimbara.delete_object(nimbara.find_by_key('sign' .. number) or nimbara.refuse())
   end))";
 
+// It continues script_source. Each room gets a chair, which is deleted with it, and a safe with a
+// unit of a stack, which must outlive it.
+constexpr const char* room_script_source = R"(
+  local function delete_room(owner)
+    if owner.fields.room ~= 0 then assert(nimbara.delete_instance(owner.fields.room)) end
+    owner.fields.room = 0
+  end
+  define_action('create_room', function(actor, partner, number, x, y)
+    count(actor, 'create_room_effect')
+    delete_room(actor)
+    actor.fields.room = nimbara.create_instance('room')
+    local position = {x = x, y = y, instance = actor.fields.room}
+    nimbara.create_object('chair', {position = position})
+    local stack = nimbara.find_item(actor, 'water')
+    if stack and number < 2 then
+      nimbara.transfer_item(stack, actor, nimbara.create_object('safe', {position = position}), 1)
+    end
+    nimbara.teleport(number == 0 and partner or actor, position)
+  end)
+  define_action('visit_room', function(actor, partner, number, x, y)
+    count(actor, 'visit_room_effect')
+    local guest, owner = actor, partner
+    if number == 0 then guest, owner = partner, actor end
+    assert(nimbara.has_instance(owner.fields.room))
+    nimbara.teleport(guest, {x = x, y = y, instance = owner.fields.room})
+  end)
+  define_action('delete_room', function(actor, partner)
+    count(actor, 'delete_room_effect')
+    delete_room(partner)
+  end)
+  nimbara.on_eviction('room', function(object)
+    if object.id % 2 == 0 then nimbara.find_by_key('sign0') end
+  end))";
+
+constexpr std::uint64_t room_seed_interval = 5;
+
 proto::TypeDefinition& add_type(proto::Content& content, const char* name, proto::Kind kind) {
   proto::TypeDefinition& type = *content.add_types();
   type.set_name(name);
@@ -72,11 +108,15 @@ proto::TypeDefinition& add_type(proto::Content& content, const char* name, proto
   return type;
 }
 
-proto::Content make_content() {
+proto::Content make_content(bool has_rooms) {
   proto::Content content;
   proto::TypeDefinition& character = add_type(content, "character", proto::KIND_PLAYER_CHARACTER);
   std::set<std::string> field_names;
   for (const std::string name : script_action_names) field_names.insert({name, name + "_effect"});
+  if (has_rooms) {
+    for (const std::string name : room_action_names)
+      field_names.insert({name, name + "_effect", "room"});
+  }
   for (const std::string& name : field_names) {
     proto::FieldDefinition& field = *character.add_fields();
     field.set_name(name);
@@ -91,6 +131,15 @@ proto::Content make_content() {
   proto::Script& script = *content.add_scripts();
   script.set_name("scripts/main.lua");
   script.set_source(script_source);
+  if (has_rooms) {
+    script.mutable_source()->append(room_script_source);
+    add_type(content, "chair", proto::KIND_PROP);
+    add_type(content, "safe", proto::KIND_PROP);
+    proto::Content::Instance& room = *content.add_instances();
+    room.set_id(1);
+    room.set_name("room");
+    room.set_is_template(true);
+  }
   return content;
 }
 
@@ -121,8 +170,11 @@ CrowdedWorld::CrowdedWorld(std::uint64_t seed, std::size_t shard_count) {
     builder.add_wandering_npc(make_crowd_pose(random()), 15'000);
   for (int index = 0; index < 30; ++index) builder.add_item(holders[random() % holders.size()], 10);
 
+  const bool has_rooms = seed % room_seed_interval == 0;
+  if (has_rooms) builder.add_instance_template(InstanceId{1}, make_crowd_pose(random()));
+
   record_ = builder.get_world();
-  record_.mutable_definition()->set_content(make_content().SerializeAsString());
+  record_.mutable_definition()->set_content(make_content(has_rooms).SerializeAsString());
   define_districts(*record_.mutable_definition(), shard_count);
   assign_first_shards(record_);
 }

@@ -14,6 +14,8 @@ inline constexpr const char* stack_type_name = "water";
 // field of the same name.
 inline constexpr std::array script_action_names{
     "trade", "send_gift", "start_timer", "create_sign", "delete_sign", "summon", "tag_item"};
+// Likewise, in a world with has_rooms. A character's field `room` has the id of its one instance.
+inline constexpr std::array room_action_names{"create_room", "visit_room", "delete_room"};
 // The keys that create_sign and tag_item claim.
 inline constexpr std::array claimed_keys{"sign0", "sign1", "sign2", "sign3",
                                          "tag0",  "tag1",  "tag2",  "tag3"};
@@ -26,6 +28,10 @@ class CrowdedWorld {
   CrowdedWorld(std::uint64_t seed, std::size_t shard_count);
 
   [[nodiscard]] const proto::CreateWorld& get_record() const { return record_; }
+  // Returns whether scripts create and delete instances.
+  [[nodiscard]] bool has_rooms() const {
+    return !record_.definition().instance_templates().empty();
+  }
   [[nodiscard]] Pose make_crowd_pose(std::uint64_t random_number) const;
   // Anywhere in the city, which with several shards may be wider than twice district_margin.
   [[nodiscard]] Pose make_outlying_pose(std::uint64_t random_number) const;

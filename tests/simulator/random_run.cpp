@@ -46,6 +46,8 @@ void count_events(const std::vector<proto::DumpEntry>& dump,
     if (record.has_handoff()) ++counts["handoff"];
     if (entry.record().has_takeover()) ++counts["takeover"];
     if (entry.record().has_change_map()) ++counts["change_map"];
+    for (const auto& partition : entry.record().change_map().partitions())
+      counts["instance_cut"] += partition.has_last_instance() ? 1 : 0;
     if (entry.record().has_wake()) ++counts["wake"];
     if (entry.record().has_change_definition()) ++counts["change_definition"];
     if (!entry.record().change_definition().definition().levels().empty()) ++counts["level_edit"];

@@ -72,6 +72,8 @@ TEST_P(RandomFaultsTest, ExerciseEveryEvent) {
                                  "script_timer",
                                  "chat",
                                  "level_edit",
+                                 "script_eviction",
+                                 "instance_cut",
                                  "claim_key"};
   if (GetParam() > 1) {
     names.insert(names.end(), {"seal", "sealing_wake", "imported_root", "imported_coupling",

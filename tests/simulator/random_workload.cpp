@@ -45,6 +45,8 @@ void RandomWorkload::schedule_input(const SimulatedCity::Player& player) {
 void RandomWorkload::send_input(SimulatedPlayer& player) {
   if (player.get_client().is_finished()) return player.log_in();
   if (is_stopped_ || !player.is_active()) return;
+  if (world_.has_rooms() && draw_below(12) == 0)
+    return send_script_action(player, room_action_names);
   if (is_dispersed_ && draw_below(4) == 0) return send_distant_action(player);
   const std::uint64_t choice = draw_below(360);
   if (choice >= 340) return send_chat_action(player);
@@ -267,8 +269,9 @@ void RandomWorkload::send_chat_action(SimulatedPlayer& player) {
   player.send_action(action);
 }
 
-void RandomWorkload::send_script_action(SimulatedPlayer& player) {
-  const std::string name = script_action_names[draw_below(script_action_names.size())];
+void RandomWorkload::send_script_action(SimulatedPlayer& player,
+                                        std::span<const char* const> names) {
+  const std::string name = names[draw_below(names.size())];
   proto::Action action;
   action.mutable_script()->set_name(name);
   auto& arguments = *action.mutable_script()->mutable_arguments()->mutable_list();

@@ -22,7 +22,8 @@ class RandomWorkload {
   void send_distant_action(SimulatedPlayer& player);
   void send_chat_action(SimulatedPlayer& player);
   void send_stack_action(SimulatedPlayer& player);
-  void send_script_action(SimulatedPlayer& player);
+  void send_script_action(SimulatedPlayer& player,
+                          std::span<const char* const> names = script_action_names);
   [[nodiscard]] Pose draw_destination();
   [[nodiscard]] std::uint64_t draw_target(const Client& client, proto::Kind kind);
   [[nodiscard]] std::uint64_t draw_item(const std::vector<HeldItem>& items);

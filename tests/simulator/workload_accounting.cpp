@@ -2,11 +2,45 @@
 
 #include <algorithm>
 
+#include "game/transaction/objects.h"
 #include "protocol/codec/districts.h"
 #include "script/bindings/saved_state.h"
 #include "tests/support/all_objects.h"
 
 namespace nimbara {
+namespace {
+
+// The rooms that exist are those in the characters' fields. No action moves a chair or deletes one.
+std::string describe_stranding(SimulatedCity& city) {
+  std::map<InstanceId, int> owner_counts;
+  std::map<InstanceId, int> chair_counts;
+  std::vector<Object> occupants;
+  for (const ShardId shard : city.list_shards()) {
+    for (const Object& object : collect_all_objects(city.get_leader_state(shard).get_store())) {
+      if (object.id == ObjectId{}) continue;
+      for (const auto& [name, value] : game::collect_saved_fields(*object.data)) {
+        if (name == "room" && value.integer() != 0)
+          ++owner_counts[InstanceId{static_cast<std::uint32_t>(value.integer())}];
+      }
+      if (game::get_public_state(*object.data).type_name() == "chair")
+        ++chair_counts[object.pose.instance];
+      if (object.pose.instance != InstanceId{}) occupants.push_back(object);
+    }
+  }
+  for (const Object& object : occupants) {
+    if (owner_counts.contains(object.pose.instance)) continue;
+    return fmt::format("object {} is stranded in the deleted instance {}", to_number(object.id),
+                       to_number(object.pose.instance));
+  }
+  for (const auto& [instance, owner_count] : owner_counts) {
+    if (owner_count == 1 && chair_counts[instance] == 1) continue;
+    return fmt::format("instance {} has {} owners and {} chairs, expected one of each",
+                       to_number(instance), owner_count, chair_counts[instance]);
+  }
+  return chair_counts.contains(InstanceId{}) ? "a chair has outlived its instance" : "";
+}
+
+}  // namespace
 
 WorkloadAccounting::WorkloadAccounting(SimulatedCity& city, const CrowdedWorld& world)
     : city_(city) {
@@ -37,7 +71,10 @@ std::string WorkloadAccounting::describe_imbalance() const {
   if (unit_count != initial_unit_count_) {
     return fmt::format("the stacks have {} units, expected {}", unit_count, initial_unit_count_);
   }
-  for (const std::string name : script_action_names) {
+  if (std::string stranding = describe_stranding(city_); !stranding.empty()) return stranding;
+  std::vector<std::string> names(script_action_names.begin(), script_action_names.end());
+  names.insert(names.end(), room_action_names.begin(), room_action_names.end());
+  for (const std::string& name : names) {
     const auto expected_count = std::ranges::count_if(script_actions_, [&](const auto& action) {
       return action.name == name && action.player->find_result(action.sequence) == proto::RESULT_OK;
     });
