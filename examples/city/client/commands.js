@@ -3,6 +3,7 @@
 const TARGET_TYPES = {
   job_board: ["job", "parcel"],
   atm: ["balance", "deposit", "withdraw"],
+  hotel_desk: ["room"],
   car: ["park"],
   character: ["cuff", "uncuff", "offer"],
 };
