@@ -168,6 +168,7 @@ The [manual](../docs) describes the present.
 - [Live map](live-map.md)
 - [The console: one API, bearer tokens, and state from the history's copy](console.md)
 - [Idempotency keys across a crash of the console](idempotency-keys.md)
+- [The console's state in the log, and a second console](console-in-the-log.md)
 - [The history index](history-index.md)
 - [A provisional history while a district is down](provisional-history.md)
 - [Bounding the history](history-size.md)

@@ -1,5 +1,7 @@
 # Idempotency keys across a crash of the console
 
+The rows have since moved [into the log](console-in-the-log.md), which replaces the copies in backups.
+
 ## Problem
 
 A web shop calls a script action, gets no answer, and calls again. The goods must arrive once, also

@@ -9,7 +9,6 @@
 #include "cli/text_table.h"
 #include "operations/backup/backup_set.h"
 #include "operations/backup/restore.h"
-#include "operations/console/database.h"
 #include "operations/history/database/time_text.h"
 #include "operations/history/service/configuration.h"
 #include "storage/posix_file_system.h"
@@ -88,27 +87,30 @@ void run_backup(const BackupArguments& arguments) {
                                 .credentials = load_credentials(arguments.cluster),
                                 .output = arguments.output,
                                 .timeout = from_seconds(arguments.timeout_s)};
-  options.console_database =
-      console::get_database_file(console::get_console_directory(arguments.cluster.directory));
-  if (!std::filesystem::exists(options.console_database)) {
-    spdlog::warn("{} does not exist, so the backup has no staff members or idempotency keys",
-                 options.console_database.string());
-  } else if (std::filesystem::is_empty(options.console_database)) {
-    spdlog::warn("{} is empty, so the backup has no staff members or idempotency keys",
-                 options.console_database.string());
-  }
   options.history_database =
       history::get_database_file(history::get_history_directory(arguments.cluster.directory));
   if (const auto file = history::get_erasure_file(arguments.cluster.directory);
-      std::filesystem::exists(file) || std::filesystem::exists(options.console_database) ||
-      arguments.cluster.access.replica_addresses.empty()) {
+      std::filesystem::exists(file) || arguments.cluster.access.replica_addresses.empty()) {
     options.erasure_file = file;
   }
+  options.is_for_restore = true;
   options.omits_history = arguments.omits_history;
   if (arguments.is_continuous) options.continuous = arguments.continuous;
   const std::int64_t time_us = backup::run_backup(options);
   std::cout << fmt::format("Backed up to {}, as of {}\n", arguments.output.string(),
                            history::format_time(time_us));
+}
+
+void restore_history(const std::filesystem::path& source,
+                     const std::filesystem::path& history_directory,
+                     const std::filesystem::path& erasure_file,
+                     const std::function<bool()>& is_interrupted) {
+  history::extend_erasure_list(erasure_file,
+                               history::read_erasure_list(get_adjacent_erasure_file(source)));
+  backup::restore_history(source, history_directory, history::read_erasure_list(erasure_file), [&] {
+    if (is_interrupted()) throw backup::Interruption();
+  });
+  spdlog::info("restored the history from {}", source.string());
 }
 
 void run_verify_backup(const VerifyBackupArguments& arguments) {

@@ -12,7 +12,6 @@
 #include "monitoring/metrics_server.h"
 #include "operations/history/database/time_text.h"
 #include "operations/history/service/provisional_history.h"
-#include "operations/history/service/sequence_limit.h"
 #include "operations/history/service/service.h"
 #include "protocol/codec/accounts.h"
 
@@ -125,9 +124,18 @@ void run_console(const ConsoleArguments& arguments) {
   const TerminationSignals signals([&] { is_reload_requested = true; });
   const auto directory = history::get_history_directory(arguments.cluster.directory);
   const console::ServerOptions options = make_server_options(arguments.cluster, arguments.server);
+  if (!arguments.history_backup.empty() &&
+      !std::filesystem::exists(history::get_database_file(directory))) {
+    restore_history(arguments.history_backup, directory,
+                    history::get_erasure_file(arguments.cluster.directory),
+                    [&] { return signals.wait_for_signal(0s); });
+  }
   std::atomic<std::chrono::sys_seconds> certificate_expiry_time;  // The epoch without TLS.
   std::atomic<Instant> last_poll_time = Instant::max();           // A long start is no failure.
+  std::atomic<bool> is_primary = false;
   const auto extend_report = [&](HealthReport& report) {
+    report.add_metric("console_is_primary", "1 if it runs the operations and the webhooks",
+                      is_primary.load());
     const Instant now = Instant::clock::now();
     report.main_thread_silence = now - std::min(now, last_poll_time.load());
     const std::chrono::sys_seconds expiry_time = certificate_expiry_time;
@@ -137,8 +145,7 @@ void run_console(const ConsoleArguments& arguments) {
       {directory, get_first_shard_addresses(arguments.cluster), load_credentials(arguments.cluster),
        load_console_configuration(arguments), arguments.cluster.access.metrics_address,
        extend_report, history::get_erasure_file(arguments.cluster.directory),
-       history::get_webhook_start_file(arguments.cluster.directory),
-       history::get_sequence_limit_file(arguments.cluster.directory)});
+       history::get_webhook_start_file(arguments.cluster.directory)});
   spdlog::info("recording the history in {}", directory.string());
   console::Server server(options, service);
   spdlog::info("serving the console at {}", server.get_url());
@@ -149,6 +156,7 @@ void run_console(const ConsoleArguments& arguments) {
         server.get_certificate_expiry_time().value_or(std::chrono::sys_seconds());
     service.check_running();
     server.poll();
+    is_primary = server.is_primary();
   }
 }
 

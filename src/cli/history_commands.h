@@ -13,6 +13,7 @@ struct ConsoleArguments {
   AdministratorAccess cluster;
   std::filesystem::path configuration_file;  // Empty: the directory's cluster.toml, if it has one.
   ConsoleServerArguments server;
+  std::filesystem::path history_backup;  // Unless empty, the source of a missing history.
 };
 
 struct HistoryArguments {
@@ -56,6 +57,11 @@ struct RestoreArguments : DeploymentArguments {
   std::optional<std::size_t> shard_count;
 };
 
+// Creates `history_directory` from the backup `source`.
+void restore_history(const std::filesystem::path& source,
+                     const std::filesystem::path& history_directory,
+                     const std::filesystem::path& erasure_file,
+                     const std::function<bool()>& is_interrupted);
 void run_backup(const BackupArguments& arguments);
 void run_verify_backup(const VerifyBackupArguments& arguments);
 void run_restore(const RestoreArguments& arguments);

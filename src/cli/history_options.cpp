@@ -55,6 +55,10 @@ void add_console_command(CLI::App& app) {
       .add_option("--configuration", arguments.configuration_file,
                   "A file with the [history] and [[webhooks]] tables. Default: cluster.toml")
       ->check(CLI::ExistingFile);
+  parser
+      .add_option("--history-from", arguments.history_backup,
+                  "A backup of this city, from which a console without a history continues it")
+      ->check(CLI::ExistingPath);
   add_metrics_options(parser, arguments.cluster.access);
   add_console_server_options(parser, arguments.server);
 }

@@ -13,6 +13,7 @@
 #include "cli/text_table.h"
 #include "operations/console/api_client.h"
 #include "operations/console/endpoint.h"
+#include "operations/console/replicator.h"
 #include "operations/history/database/time_text.h"
 
 namespace nimbara::cli {
@@ -92,26 +93,40 @@ void print_token(const fs::path& directory, const std::string& token) {
   }
 }
 
-void add_member(const MemberArguments& arguments) {
+void change_member(const MemberArguments& arguments, const std::string& command,
+                   const std::function<void(console::MemberTable&)>& change) {
   const fs::path directory = find_console_directory(arguments.directory);
-  const console::StaffRole role = console::parse_role(arguments.role);
-  const std::string token =
-      console::MemberTable(directory).add_member(arguments.name, role, arguments.scope);
-  log_member_change(directory, "add", arguments);
-  print_token(directory, token);
+  const bool is_saved = console::change_replicated_database(directory, [&] {
+    console::MemberTable members(directory);
+    change(members);
+    log_member_change(directory, command, arguments);
+  });
+  if (is_saved) return;
+  std::cerr << "Only this console has the change, until it runs and reaches shard 0. It is lost if "
+               "another console is the primary first.\n";
+}
+
+void add_member(const MemberArguments& arguments) {
+  std::string token;
+  change_member(arguments, "add", [&](console::MemberTable& members) {
+    token =
+        members.add_member(arguments.name, console::parse_role(arguments.role), arguments.scope);
+  });
+  print_token(find_console_directory(arguments.directory), token);
 }
 
 void reissue_token(const MemberArguments& arguments) {
-  const fs::path directory = find_console_directory(arguments.directory);
-  const std::string token = console::MemberTable(directory).reissue_token(arguments.name);
-  log_member_change(directory, "reissue", arguments);
-  print_token(directory, token);
+  std::string token;
+  change_member(arguments, "reissue", [&](console::MemberTable& members) {
+    token = members.reissue_token(arguments.name);
+  });
+  print_token(find_console_directory(arguments.directory), token);
 }
 
 void change_scope(const MemberArguments& arguments) {
-  const fs::path directory = find_console_directory(arguments.directory);
-  console::MemberTable(directory).set_scope(arguments.name, arguments.scope);
-  log_member_change(directory, "scope", arguments);
+  change_member(arguments, "scope", [&](console::MemberTable& members) {
+    members.set_scope(arguments.name, arguments.scope);
+  });
   std::cout << "Replaced the scope of " << arguments.name << '\n';
 }
 
@@ -125,9 +140,8 @@ void add_scope_options(CLI::App& parser, console::Scope& scope) {
 }
 
 void revoke_member(const MemberArguments& arguments) {
-  const fs::path directory = find_console_directory(arguments.directory);
-  console::MemberTable(directory).remove_member(arguments.name);
-  log_member_change(directory, "revoke", arguments);
+  change_member(arguments, "revoke",
+                [&](console::MemberTable& members) { members.remove_member(arguments.name); });
   std::cout << "Revoked " << arguments.name << '\n';
 }
 

@@ -11,7 +11,7 @@ async function fetchLatestEntries(signal, names, limit, endSequence) {
   let entries = [];
   for (let count = 4 * lookBackEntryCount; count <= maxLookBackEntryCount && entries.length < limit; count *= 4) {
     entries = [];
-    for (let page = { next: -1 - count, has_more: true }; page.has_more && page.next < endSequence && !signal.aborted;) {
+    for (let page = { next: -1 - count, last_sequence: 0, has_more: true }; page.has_more && page.last_sequence < endSequence && !signal.aborted;) {
       page = await fetchJson("events", { after: page.next, names, limit: lookBackEntryCount });
       entries = [...entries, ...page.entries.filter(({ sequence }) => sequence <= endSequence)].slice(-limit);
     }
@@ -26,8 +26,8 @@ export function followEvents(signal, { names, limit, isSelected = () => true, is
   let entries = [];
   pollServer(signal, pollIntervalMs, async () => {
     const page = await fetchJson("events", { after, names, limit: lookBackEntryCount });
-    if (isBackfilled && after < 0 && page.entries.length < limit) {
-      page.entries = await fetchLatestEntries(signal, names, limit, page.next);
+    if (isBackfilled && typeof after === "number" && page.entries.length < limit) {
+      page.entries = await fetchLatestEntries(signal, names, limit, page.last_sequence);
     }
     // A busy city outruns the pages, so the feed then skips to its end.
     after = page.has_more ? -1 - limit : page.next;

@@ -35,12 +35,14 @@ function createGatewayTable(gateways) {
     [address, createStateBadge(state), session_count]), "The console knows no gateway.");
 }
 
-function createHistoryTables({ shards, gaps, webhooks }) {
+function createHistoryTables({ shards, gaps, webhooks, role, primary }) {
+  const idleBadge = role !== "primary" && createBadge(role, "muted");
   return [
+    primary && createElement("p", `This console is a standby. Operations and webhooks run on ${primary}.`),
     createGapWarning(gaps),
     createTable(["Shard", "Recorded until"], shards.map(({ shard, recorded_until }) => [shard, createTime(recorded_until)]), "Nothing is recorded."),
     createTable(["Webhook", "Delivered until", "State"], webhooks.map(({ name, delivered_sequence, error }) =>
-      [name, `entry ${delivered_sequence}`, error ? createElement("span.failure", error) : createBadge("delivering", "good")]), "No webhook is configured."),
+      [name, `entry ${delivered_sequence}`, error ? createElement("span.failure", error) : idleBadge || createBadge("delivering", "good")]), "No webhook is configured."),
   ];
 }
 
@@ -86,6 +88,6 @@ export function showHealthPage(main, _values, signal) {
     showGateways(status.gateways);
     showNodes(status.shards);
     showReplicas(status.shards);
-    showHistory(status.history);
+    showHistory({ ...status.history, ...status.console });
   });
 }

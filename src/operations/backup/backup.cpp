@@ -9,9 +9,10 @@
 
 #include "net/event_loop.h"
 #include "operations/backup/backup_pruning.h"
-#include "operations/backup/console_copy.h"
 #include "operations/backup/history_copy.h"
 #include "operations/backup/history_order.h"
+#include "operations/console/history_state.h"
+#include "operations/console/table_format.h"
 #include "operations/history/database/time_text.h"
 #include "operations/history/follower/follower_process.h"
 #include "operations/history/service/erasure_list.h"
@@ -24,10 +25,7 @@ namespace nimbara::backup {
 namespace {
 
 constexpr Duration step_interval = 50ms;
-constexpr Duration console_result_timeout = 10s;  // A running console needs less than 1 s.
-constexpr Duration history_order_timeout = 2s;    // A running console commits every second.
-constexpr Duration console_lock_timeout =
-    2s;  // A console excludes readers only as it starts or stops.
+constexpr Duration history_order_timeout = 2s;  // A running console commits every second.
 constexpr Duration history_read_timeout = 10s;
 constexpr Duration erasure_read_timeout = 4s;
 constexpr Duration cursor_removal_timeout = 2s;
@@ -47,9 +45,7 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
             "backup {:08x}",
             storage::compute_checksum((std::filesystem::weakly_canonical(output_) / "").string()))),
         follower_(environment, options.replica_addresses, state_, *this,
-                  history::StreamStart::current_state),
-        console_(file_system_, options.console_database, make_temporary_path("console"),
-                 options.continuous ? console_lock_timeout : options.timeout) {
+                  history::StreamStart::current_state) {
     if (options_.continuous) {
       file_system_.create_directory(output_);
       lock_ = file_system_.lock_directory(output_);
@@ -86,11 +82,6 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
   [[nodiscard]] std::int64_t get_saved_time_us() const {
     if (!saved_time_us_)
       throw std::runtime_error("the backup was interrupted; no file was written");
-    if (!console_error_.empty()) {
-      throw std::runtime_error(
-          fmt::format("{}; {} has the world, but no members, staff log or idempotency keys",
-                      console_error_, output_.string()));
-    }
     return *saved_time_us_;
   }
 
@@ -179,7 +170,7 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
         if (history_ && history_->write_next_block(full_->writer)) return now;
         if (history_) full_->manifest.set_is_history_behind(history_->is_behind());
         history_.reset();
-        if (!is_awaiting_console(now)) propose_barriers(Phase::awaiting_barrier);
+        propose_barriers(Phase::awaiting_barrier);
         break;
       case Phase::awaiting_barrier:
         if (has_reached_barriers()) finish_full_file();
@@ -274,13 +265,6 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
                                                                first_retry_interval_count);
   }
 
-  // An outcome that precedes the file's states can't be recomputed from it, so the console must
-  // have saved it.
-  [[nodiscard]] bool is_awaiting_console(Instant now) {
-    return now < full_start_time_ + console_result_timeout &&
-           console_.has_pending_operation(last_operation_id_);
-  }
-
   // A file should have the sequences of all its entries. With one shard, a copy of the history
   // implies them.
   [[nodiscard]] bool is_awaiting_history(Instant now) const {
@@ -347,8 +331,6 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
     full_order_.emplace(options_.history_database, state_.get_shard({}).log_id);
     needs_new_history_ = false;
     start_history_copy();
-    last_operation_id_ = console_.read_last_operation_id();
-    full_start_time_ = environment_.get_time();
     enter_phase(Phase::copying_history);
   }
 
@@ -392,6 +374,7 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
     }
     file->manifest.set_end_time_us(std::ranges::max(times_us));
     file->complete_time_us = std::ranges::min(times_us);
+    file->writer.set_console_account(console::read_service_account(get_console_table()));
     closed_files_.push_back(std::move(file));
     close_time_ = environment_.get_time();
   }
@@ -418,27 +401,19 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
     }
   }
 
-  // The loss of the console's database must not prevent the backup of the world.
-  void export_console(OpenFile& file) {
-    ConsoleExport result = console_.export_database(file.writer, file.manifest.is_full());
-    has_console_copy_ = result.has_copy;
-    expects_console_copy_ = expects_console_copy_ || result.has_copy;
-    if (result.has_copy || (result.error.empty() && !expects_console_copy_)) return;
-    if (result.error.empty())
-      result.error = options_.console_database.string() + " is missing or empty";
-    if (!options_.continuous) {
-      console_error_ = result.error;
-      return;
-    }
-    spdlog::error("{}; the next file has no members, staff log or idempotency keys", result.error);
+  [[nodiscard]] const ConsoleTable& get_console_table() {
+    return state_.get_shard({}).authority.get_state().console;
   }
 
-  // Neither must a damaged erasure list.
+  // A damaged erasure list must not prevent the backup of the world.
   void copy_erasures() try {
+    const storage::Path copy =
+        history::get_erasure_file(options_.continuous ? output_ : output_.parent_path());
+    if (options_.is_for_restore && console::has_head(get_console_table()))
+      history::extend_erasure_list(copy, console::read_erasure_rows(get_console_table()));
     if (options_.erasure_file.empty()) return;
     history::extend_erasure_list(
-        history::get_erasure_file(options_.continuous ? output_ : output_.parent_path()),
-        erasure_thread_.run_task([file = options_.erasure_file](Heartbeat&) {
+        copy, erasure_thread_.run_task([file = options_.erasure_file](Heartbeat&) {
           return history::read_erasure_list(file);
         }));
   } catch (const std::runtime_error& error) {
@@ -451,14 +426,18 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
     const bool is_order_continued =
         (is_full ? full_order_ : increment_order_)->export_order(file.writer);
     needs_new_history_ = !is_order_continued || (needs_new_history_ && !is_full);
-    export_console(file);
     copy_erasures();
     file.writer.commit(file.manifest, options_.continuous ? make_next_path() : output_);
     saved_time_us_ = file.complete_time_us;
+    if (is_full && options_.is_for_restore && !console::has_head(get_console_table())) {
+      spdlog::warn(
+          "no console of this release has run in the city, so the backup has no staff members or "
+          "idempotency keys");
+    }
     if (!is_full || !options_.continuous) return;
     spdlog::info("wrote a full backup up to {}", history::format_time(file.complete_time_us));
     prune_backups(file_system_, output_, file.manifest.end_time_us(),
-                  options_.continuous->retention, has_console_copy_);
+                  options_.continuous->retention, console::has_head(get_console_table()));
   }
 
   [[nodiscard]] storage::Path make_next_path() {
@@ -477,17 +456,12 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
   std::unique_ptr<storage::DirectoryLock> lock_;
   history::CityState state_;
   history::CityFollower follower_;
-  ConsoleExporter console_;
-  std::string console_error_;  // Why a single backup lacks the console's database.
   WatchedThread history_thread_{options_.history_database.string(), history_read_timeout};
   WatchedThread erasure_thread_{options_.erasure_file.string(), erasure_read_timeout};
-  bool has_console_copy_ = false;       // In the latest file.
-  bool expects_console_copy_ = false;   // An earlier file had one.
-  std::int64_t last_operation_id_ = 0;  // The last id of the console, when full_ got its states.
+
   Phase phase_{};
   Instant phase_time_;
   std::unique_ptr<OpenFile> full_;
-  Instant full_start_time_;
   std::optional<HistoryCopy> history_;
   std::optional<Duration> history_retry_delay_;  // Set if the last copy has failed.
   std::optional<OrderExporter> full_order_;

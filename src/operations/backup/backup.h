@@ -20,18 +20,17 @@ struct BackupOptions {
   std::vector<std::string> replica_addresses;  // The replicas of shard 0.
   net::Credentials credentials;                // An administrator's.
   std::filesystem::path history_database;      // Included whenever that file exists.
-  std::filesystem::path console_database;      // Likewise.
   std::filesystem::path erasure_file;  // Unless empty, its entries are copied beside `output`.
-  bool omits_history = false;          // Saves only the sequences of its new entries.
-  std::filesystem::path output;        // A new file, or a directory if `continuous`.
+  bool is_for_restore = false;  // Also copies the log's erasure list, and warns if it has no staff.
+  bool omits_history = false;   // Saves only the sequences of its new entries.
+  std::filesystem::path output;  // A new file, or a directory if `continuous`.
   std::optional<ContinuousOptions> continuous;
   Duration timeout = 60s;  // The timeout of each wait for the cluster, unless `continuous`.
 };
 
 // Returns the time up to which it has saved the records of every shard. A continuous backup returns
 // at SIGTERM or SIGINT. Throws std::runtime_error if it has written no file by then, and leaves no
-// partial one. A single backup also throws after it has written a file without the console's
-// database, if that is unreadable.
+// partial one.
 std::int64_t run_backup(const BackupOptions& options);
 
 }  // namespace nimbara::backup

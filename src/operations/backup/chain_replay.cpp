@@ -25,15 +25,16 @@ void ChainReplay::replay_files(std::span<const BackupReader> files) {
 
 void ChainReplay::replay_file(const BackupReader& file) {
   const proto::BackupManifest& manifest = file.get_manifest();
+  ConsoleImporter* console = databases_ == nullptr ? nullptr : databases_->console;
   file.read_blocks([&](const proto::BackupBlock& block) {
     if (block.has_state()) add_state_part(manifest, block.state());
-    if (databases_ != nullptr) databases_->console.add_block(block);
+    if (console != nullptr) console->add_block(block);
     const proto::BackupBlock::Entries& entries = block.entries();
     for (int index = 0; index < std::min(entries.shards_size(), entries.records_size()); ++index) {
       add_record(check_shard(entries.shards(index)), entries.records(index));
     }
   });
-  if (databases_ != nullptr) databases_->console.finish_file(file);
+  if (console != nullptr) console->finish_file(file);
   for (int shard = 0; shard < manifest.shards_size(); ++shard) {
     if (shards_.at(shard).read_index != LogIndex{manifest.shards(shard).end_index()}) {
       throw storage::DamageError(

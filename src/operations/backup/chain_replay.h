@@ -15,7 +15,7 @@ class ChainReplay {
   struct Databases {
     history::Indexer& indexer;
     OrderImporter& order;
-    ConsoleImporter& console;
+    ConsoleImporter* console;  // May be null.
   };
 
   // Without `databases`, it only computes the state. Without `last_indexes`, it goes to the end.

@@ -6,8 +6,10 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
+#include "operations/backup/console_table_replay.h"
 #include "operations/backup/record_times.h"
 #include "operations/console/database.h"
+#include "operations/console/table_format.h"
 #include "operations/history/database/time_text.h"
 #include "protocol/game.pb.h"
 #include "storage/files.h"
@@ -18,9 +20,6 @@ namespace fs = std::filesystem;
 using history::Database;
 
 namespace {
-
-constexpr Duration retry_lock_timeout = 100ms;  // After a failed export.
-constexpr Duration read_timeout = 4s;           // In addition to the timeout of a lock.
 
 std::string read_service_account(Database& database) {
   history::Statement row = database.prepare("SELECT account FROM service");
@@ -150,133 +149,6 @@ void read_ban_operations(Database& database, SavedAccess& access) {
 
 }  // namespace
 
-ConsoleExporter::ConsoleExporter(storage::FileSystem& file_system, storage::Path database_file,
-                                 storage::Path temporary_path, Duration lock_timeout)
-    : file_system_(file_system),
-      database_file_(std::move(database_file)),
-      temporary_path_(std::move(temporary_path)),
-      lock_timeout_(lock_timeout),
-      thread_(database_file_.string(), lock_timeout + read_timeout) {}
-
-ConsoleExporter::~ConsoleExporter() {
-  std::error_code ignored_error;
-  fs::remove(temporary_path_, ignored_error);
-}
-
-bool ConsoleExporter::has_pending_operation(std::int64_t last_id) {
-  return query_integer(fmt::format(
-             "SELECT count(*) FROM operations WHERE result IS NULL AND +id <= {}", last_id)) != 0;
-}
-
-std::int64_t ConsoleExporter::read_last_operation_id() {
-  return query_integer("SELECT max(id) FROM operations");
-}
-
-std::int64_t ConsoleExporter::query_integer(const std::string& statement) {
-  try {
-    return thread_.run_task([source = make_source(), statement](Heartbeat&) {
-      Database database(source.database_file, Database::Access::read);
-      source.set_lock_timeout(database);
-      return database.query_integer(statement);
-    });
-  } catch (const std::runtime_error&) {
-    return 0;
-  }
-}
-
-ConsoleExporter::Source ConsoleExporter::make_source() const {
-  return {database_file_, temporary_path_, has_failed_ ? retry_lock_timeout : lock_timeout_};
-}
-
-void ConsoleExporter::Source::set_lock_timeout(Database& database) const {
-  database.execute(fmt::format("PRAGMA busy_timeout = {}", lock_timeout / 1ms));
-}
-
-ConsoleExport ConsoleExporter::export_database(BackupWriter& writer, bool is_full) {
-  const std::optional<FinalOperation> previous = std::exchange(final_operation_, std::nullopt);
-  const bool is_first_file = std::exchange(is_first_file_, false);
-  try {
-    final_operation_ = thread_.run_task(
-        [source = make_source(), base = is_full ? std::nullopt : previous](Heartbeat& heartbeat) {
-          return source.copy_database(base, heartbeat);
-        });
-    has_failed_ = false;
-  } catch (const std::runtime_error& error) {
-    has_failed_ = true;
-    std::error_code ignored_error;
-    fs::remove(temporary_path_, ignored_error);
-    return {.error = fmt::format("cannot copy {}: {}", database_file_.string(), error.what())};
-  }
-  if (!final_operation_) return {};
-  const bool is_replaced =
-      !service_account_.empty() && service_account_ != final_operation_->service_account;
-  if (is_replaced) {
-    spdlog::error(
-        "{} was replaced by another database; only earlier files have the former members and "
-        "idempotency keys",
-        database_file_.string());
-  }
-  service_account_ = final_operation_->service_account;
-  writer.set_console_account(service_account_);
-  // The next increment must also continue the previous one, since a restore may skip a full file.
-  if (is_full && !is_first_file) final_operation_ = is_replaced ? std::nullopt : previous;
-  const auto copy = file_system_.open_file(temporary_path_, storage::OpenMode::read);
-  for (std::uint64_t offset = 0; offset < copy->get_size(); offset += block_byte_count) {
-    writer.add_console(copy->read_at(offset, block_byte_count));
-  }
-  file_system_.remove_file(temporary_path_);
-  return {.has_copy = true};
-}
-
-std::optional<ConsoleExporter::FinalOperation> ConsoleExporter::Source::copy_database(
-    std::optional<FinalOperation> base, Heartbeat& heartbeat) const {
-  if (!fs::exists(database_file)) return std::nullopt;
-  Database database(database_file, Database::Access::read);
-  set_lock_timeout(database);
-  database.execute("BEGIN");
-  if (database.query_integer("PRAGMA user_version") == 0) return std::nullopt;
-  FinalOperation final_operation = read_operation(
-      database,
-      database.query_integer("SELECT coalesce((SELECT min(+id) - 1 FROM operations WHERE result IS "
-                             "NULL), (SELECT max(id) FROM operations))"));
-
-  heartbeat.report_progress();
-  create_private_file(temporary_path);
-  // The row differs if the database was replaced or migrated since the previous file.
-  if (base && read_operation(database, base->id) == *base) {
-    copy_changes(base->id);
-    return final_operation;
-  }
-  database.copy_to(temporary_path, [&] { heartbeat.report_progress(); });
-  Database copy(temporary_path, Database::Access::create);
-  heartbeat.suspend_timeout();
-  copy.check_pages();
-  heartbeat.report_progress();
-  return final_operation;
-}
-
-ConsoleExporter::FinalOperation ConsoleExporter::read_operation(Database& database,
-                                                                std::int64_t id) {
-  return {id,
-          database.query_integer(fmt::format("SELECT time_us FROM operations WHERE id = {}", id)),
-          database.query_integer("PRAGMA user_version"), read_service_account(database)};
-}
-
-void ConsoleExporter::Source::copy_changes(std::int64_t final_id) const {
-  Database copy(temporary_path, Database::Access::create);
-  copy.execute("PRAGMA main.journal_mode = OFF; PRAGMA main.synchronous = OFF");
-  set_lock_timeout(copy);
-  copy.prepare("ATTACH ? AS source").run(fs::absolute(database_file).string());
-  copy.execute(fmt::format(R"(
-    BEGIN;
-    CREATE TABLE final_operation AS SELECT {0} AS id;
-    CREATE TABLE members AS SELECT * FROM source.members;
-    CREATE TABLE service AS SELECT * FROM source.service;
-    CREATE TABLE operations AS SELECT * FROM source.operations WHERE id > {0};
-    COMMIT)",
-                           final_id));
-}
-
 ConsoleImporter::ConsoleImporter(storage::FileSystem& file_system,
                                  const storage::Path& console_directory)
     : file_system_(file_system),
@@ -369,6 +241,12 @@ bool ConsoleImporter::import_later_copy(const BackupReader& file) {
   }
   discard_copy();
   return false;
+}
+
+void ConsoleImporter::import_table(const ConsoleTable& table) {
+  fs::remove(database_file_);
+  Database database = console::open_database(database_file_.parent_path());
+  console::load_table(database, table);
 }
 
 void ConsoleImporter::import_nearest_copy(const std::vector<BackupChain>& chains) {
@@ -490,10 +368,35 @@ void ConsoleImporter::add_blocks(const BackupReader& file) {
   }
 }
 
-std::optional<SavedAccess> ConsoleImporter::read_access(const BackupReader& file) {
+void ConsoleImporter::read_saved_access(Database& copy, SavedAccess& access) const {
+  access.members = console::read_member_table(copy);
+  // The ids of a database that has replaced the restored one start at 1.
+  const std::int64_t restore_id = read_previous_restore_id();
+  const bool is_replacement = copy.query_integer("SELECT max(id) FROM operations") < restore_id &&
+                              read_service_account(copy) != read_console_account();
+  read_withdrawals(copy, is_replacement ? 0 : restore_id, access);
+  read_ban_operations(copy, access);
+  access.allowlist_operations = query_allowlist_operations(copy);
+}
+
+std::optional<SavedAccess> ConsoleImporter::read_access(const std::vector<BackupChain>& chains,
+                                                        const BackupReader& file) {
   add_blocks(file);
-  if (!std::exchange(copy_, nullptr)) return std::nullopt;
   SavedAccess access;
+  if (!std::exchange(copy_, nullptr)) {
+    if (file.get_manifest().console_account().empty()) return std::nullopt;
+    const ConsoleTable table = replay_console_table(chains, file);
+    const storage::Path directory = database_file_.parent_path().parent_path() / "later_console";
+    {
+      Database copy = console::open_database(directory);
+      console::load_table(copy, table);
+      read_saved_access(copy, access);
+    }
+    fs::remove_all(directory);
+    access.has_whole_staff_log = true;
+    return access;
+  }
+  access.has_whole_staff_log = file.get_manifest().is_full();
   try {
     Database copy(copy_path_, Database::Access::create);
     // Schema version 1 has no scopes, so it limits none.
@@ -504,14 +407,7 @@ std::optional<SavedAccess> ConsoleImporter::read_access(const BackupReader& file
     }
     if (copy.prepare("SELECT * FROM members").get_column_count() == 6)
       copy.execute("ALTER TABLE members ADD endpoints DEFAULT '[]'");
-    access.members = console::read_member_table(copy);
-    // The ids of a database that has replaced the restored one start at 1.
-    const std::int64_t restore_id = read_previous_restore_id();
-    const bool is_replacement = copy.query_integer("SELECT max(id) FROM operations") < restore_id &&
-                                read_service_account(copy) != read_console_account();
-    read_withdrawals(copy, is_replacement ? 0 : restore_id, access);
-    read_ban_operations(copy, access);
-    access.allowlist_operations = query_allowlist_operations(copy);
+    read_saved_access(copy, access);
   } catch (const history::DatabaseError& error) {
     discard_copy();
     if (error.is_resource_error()) throw;

@@ -1,7 +1,5 @@
-// The console's database in a backup: its members, staff log and idempotency keys.
-//
-// Every file has a copy that is taken after the file's cut. The console saves an operation before
-// it sends the action, so the copy has every operation in the cut, and the restore marks the rest.
+// Creates the console's database of a restored city, from the console's table at the cut. Files of
+// release 0.6.0 and earlier have a copy of the database instead, which was taken after their cut.
 #pragma once
 
 #include <map>
@@ -9,72 +7,11 @@
 
 #include "authority/repair/kept_effects.h"
 #include "operations/backup/backup_set.h"
-#include "operations/backup/watched_thread.h"
 #include "operations/console/members.h"
 #include "operations/history/database/sqlite.h"
 #include "operations/history/follower/city_state.h"
 
 namespace nimbara::backup {
-
-struct ConsoleExport {
-  bool has_copy = false;
-  std::string error;  // Why an existing database has no copy.
-};
-
-// A full file gets the whole database. Any other gets the members and the changed operations.
-class ConsoleExporter {
- public:
-  ConsoleExporter(storage::FileSystem& file_system, storage::Path database_file,
-                  storage::Path temporary_path, Duration lock_timeout = 30s);
-  ~ConsoleExporter();
-
-  // These two treat an unreadable database as empty; export_database reports it. A database whose
-  // reads hang is unreadable.
-  [[nodiscard]] std::int64_t read_last_operation_id();
-  // Returns whether an operation up to `last_id` has no result.
-  [[nodiscard]] bool has_pending_operation(std::int64_t last_id);
-  // Adds nothing if the database does not exist or can't be copied. Throws the errors of `writer`.
-  ConsoleExport export_database(BackupWriter& writer, bool is_full);
-
- private:
-  // An exported row that is final, as is every row with a lower id.
-  struct FinalOperation {
-    std::int64_t id = 0;
-    std::int64_t time_us = 0;
-    std::int64_t schema_version = 0;
-    std::string service_account;
-    bool operator==(const FinalOperation&) const = default;
-  };
-
-  // All that a task of thread_ uses.
-  struct Source {
-    storage::Path database_file;
-    storage::Path temporary_path;
-    Duration lock_timeout;
-
-    // Writes temporary_path: the changes after `base` if possible, or else the whole database.
-    // Returns no value if the database does not exist.
-    [[nodiscard]] std::optional<FinalOperation> copy_database(std::optional<FinalOperation> base,
-                                                              Heartbeat& heartbeat) const;
-    void set_lock_timeout(history::Database& database) const;
-    void copy_changes(std::int64_t final_id) const;
-  };
-
-  [[nodiscard]] static FinalOperation read_operation(history::Database& database, std::int64_t id);
-  [[nodiscard]] Source make_source() const;
-  // Returns 0 if the database does not exist or is unreadable.
-  [[nodiscard]] std::int64_t query_integer(const std::string& statement);
-
-  storage::FileSystem& file_system_;
-  storage::Path database_file_;
-  storage::Path temporary_path_;
-  Duration lock_timeout_;
-  WatchedThread thread_;
-  std::optional<FinalOperation> final_operation_;
-  std::string service_account_;  // The account of the last copy.
-  bool has_failed_ = false;      // The last export.
-  bool is_first_file_ = true;
-};
 
 struct BanOperation {
   std::int64_t id = 0;
@@ -107,6 +44,7 @@ struct SavedAccess {
   std::map<ObjectId, std::set<BanOperation>> ban_operations;  // By target; also inherited ones.
   std::map<std::string, ScopeOperations> scope_operations;    // Likewise.
   AllowlistOperations allowlist_operations;                   // Likewise.
+  bool has_whole_staff_log = false;
 };
 
 // Creates the database, unless the backup has none.
@@ -117,6 +55,8 @@ class ConsoleImporter {
   // Call these two for each file of a chain, in order. They skip a damaged database.
   void add_block(const proto::BackupBlock& block);
   void finish_file(const BackupReader& file);
+  // Replaces the imported database.
+  void import_table(const ConsoleTable& table);
   // If the last finished file lacks the database, imports its first later copy in `chains`, or else
   // its last earlier one. Warns if that is outdated, or has replaced another database.
   void import_nearest_copy(const std::vector<BackupChain>& chains);
@@ -133,13 +73,15 @@ class ConsoleImporter {
   // Logs the restore with an id above all that the original console can have assigned.
   void skip_operation_ids();
   // Returns no value unless `file` has the database. Changes nothing.
-  [[nodiscard]] std::optional<SavedAccess> read_access(const BackupReader& file);
+  [[nodiscard]] std::optional<SavedAccess> read_access(const std::vector<BackupChain>& chains,
+                                                       const BackupReader& file);
   // Returns whether the restored staff log has `operation`, and has not rolled it back.
   [[nodiscard]] bool has_operation(const BanOperation& operation) const;
   // Returns those of the restored staff log.
   [[nodiscard]] AllowlistOperations read_allowlist_operations() const;
 
  private:
+  void read_saved_access(history::Database& copy, SavedAccess& access) const;
   // Returns false if the added blocks are damaged, or continue a damaged copy.
   [[nodiscard]] bool try_merge_copy(const BackupReader& file);
   void merge_changes();

@@ -93,12 +93,15 @@ std::optional<AccessSnapshot> read_first_access(
   return std::nullopt;
 }
 
+using ConsoleReader = std::function<std::optional<SavedAccess>(const BackupReader&)>;
+
 // Reads the first intact file that has the console's database.
 template <typename Files>
-std::optional<SavedAccess> read_first_console(ConsoleImporter& importer, const Files& files) {
+std::optional<SavedAccess> read_first_console(const ConsoleReader& read_console,
+                                              const Files& files) {
   for (const BackupReader* file : files) {
     try {
-      if (std::optional<SavedAccess> access = importer.read_access(*file)) return access;
+      if (std::optional<SavedAccess> access = read_console(*file)) return access;
     } catch (const storage::DamageError& error) {
       spdlog::warn("{}; its changes of staff members are unknown", error.what());
     }
@@ -107,11 +110,12 @@ std::optional<SavedAccess> read_first_console(ConsoleImporter& importer, const F
 }
 
 // Returns the members of the cluster's first file, and the staff log up to its last file.
-std::optional<SavedAccess> read_staff_log(ConsoleImporter& importer, const ClusterFiles& cluster) {
-  std::optional<SavedAccess> saved = read_first_console(importer, cluster.files);
+std::optional<SavedAccess> read_staff_log(const ConsoleReader& read_console,
+                                          const ClusterFiles& cluster) {
+  std::optional<SavedAccess> saved = read_first_console(read_console, cluster.files);
   if (!saved) return std::nullopt;
   for (const BackupReader* file : cluster.files | std::views::drop(1) | std::views::reverse) {
-    std::optional<SavedAccess> later = read_first_console(importer, std::views::single(file));
+    std::optional<SavedAccess> later = read_first_console(read_console, std::views::single(file));
     if (!later) continue;
     saved->revoked_member_names.merge(later->revoked_member_names);
     for (auto& [name, operations] : later->scope_operations)
@@ -124,7 +128,7 @@ std::optional<SavedAccess> read_staff_log(ConsoleImporter& importer, const Clust
     for (auto& [target, operations] : later->ban_operations) {
       saved->ban_operations[target].merge(operations);
     }
-    if (file->get_manifest().is_full()) break;  // It has every earlier operation.
+    if (later->has_whole_staff_log) break;
   }
   return saved;
 }
@@ -258,9 +262,9 @@ std::optional<Scope> unite_replaced_scopes(const ScopeOperations& operations) {
 
 // Returns the members in the cluster's first file, plus those of `restored` that its staff log
 // shows to have been changed, with every scope that they had before.
-std::optional<Members> read_initial_members(ConsoleImporter& importer, const ClusterFiles& cluster,
-                                            const Members& restored) {
-  std::optional<SavedAccess> saved = read_staff_log(importer, cluster);
+std::optional<Members> read_initial_members(const ConsoleReader& read_console,
+                                            const ClusterFiles& cluster, const Members& restored) {
+  std::optional<SavedAccess> saved = read_staff_log(read_console, cluster);
   if (!saved) return std::nullopt;
   for (Member member : restored) {
     if (!saved->revoked_member_names.contains(member.name)) {
@@ -319,6 +323,8 @@ AccessRestrictions find_later_restrictions(storage::FileSystem& file_system,
                                            const history::ErasureList& erasures) {
   const std::int64_t now_us = history::to_time_us(WallTime::clock::now());
   ConsoleImporter importer(file_system, console_directory);
+  const ConsoleReader read_console =
+      std::bind_front(&ConsoleImporter::read_access, &importer, std::cref(chains));
   const bool may_lack_removal_flags =
       restored_state.get_shards().front().authority.get_metadata().rules_version <=
       release_030_rules_version;
@@ -334,7 +340,7 @@ AccessRestrictions find_later_restrictions(storage::FileSystem& file_system,
     const bool is_restored_cluster = &cluster == &clusters.front();
     const SavedAccess saved = is_restored_cluster
                                   ? SavedAccess()
-                                  : read_staff_log(importer, cluster).value_or(SavedAccess());
+                                  : read_staff_log(read_console, cluster).value_or(SavedAccess());
     std::optional<AccessSnapshot> earlier =
         is_restored_cluster ? AccessSnapshot{restored, cut_time_us}
                             : read_first_access(cluster.chains, /*includes_increments=*/false);
@@ -398,6 +404,8 @@ MemberChanges restrict_members(storage::FileSystem& file_system,
                                const proto::BackupManifest& cut,
                                const storage::Path& console_directory) {
   ConsoleImporter importer(file_system, console_directory);
+  const ConsoleReader read_console =
+      std::bind_front(&ConsoleImporter::read_access, &importer, std::cref(chains));
   console::MemberTable table(console_directory);
   MemberChanges changes;
   std::vector<ClusterFiles> clusters = list_clusters(chains, cut);
@@ -406,8 +414,8 @@ MemberChanges restrict_members(storage::FileSystem& file_system,
     const std::optional<Members> earlier =
         &cluster == &clusters.front()
             ? table.list_members()
-            : read_initial_members(importer, cluster, table.list_members());
-    const auto later = read_first_console(importer, cluster.files | std::views::reverse);
+            : read_initial_members(read_console, cluster, table.list_members());
+    const auto later = read_first_console(read_console, cluster.files | std::views::reverse);
     if (earlier && later) apply_withdrawals(*earlier, later->members, table, changes);
   }
   return changes;

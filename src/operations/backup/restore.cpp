@@ -19,11 +19,14 @@
 #include "operations/backup/replica_reader.h"
 #include "operations/backup/restored_users.h"
 #include "operations/backup/state_erasure.h"
+#include "operations/console/history_state.h"
 #include "operations/console/operation_log.h"
+#include "operations/console/table_format.h"
 #include "operations/history/database/time_text.h"
 #include "operations/history/service/indexer.h"
 #include "operations/history/service/webhook_starts.h"
 #include "protocol/codec/accounts.h"
+#include "storage/files.h"
 #include "storage/posix_file_system.h"
 
 namespace nimbara::backup {
@@ -143,8 +146,11 @@ std::string make_restored_state(const history::CityState::Shard& shard, const Au
                                 const ShardAddresses& addresses,
                                 const AccessRestrictions& restrictions,
                                 const std::set<ObjectId>& erased_characters,
-                                const std::set<ObjectId>& key_owners, std::int64_t cut_time_us) {
-  proto::ShardState state = shard.authority.take_snapshot().to_packed_proto();
+                                const std::set<ObjectId>& key_owners, std::int64_t cut_time_us,
+                                ConsoleTable console_table) {
+  AuthoritySnapshot snapshot = shard.authority.take_snapshot();
+  snapshot.pages.console = std::move(console_table);
+  proto::ShardState state = std::exchange(snapshot, {}).to_packed_proto();
   apply_restrictions(restrictions, directory, cut_time_us, state);
   erase_personal_data(erased_characters, state, key_owners);
   erase_membership_versions(state);
@@ -164,10 +170,11 @@ std::string make_restored_state(const history::CityState::Shard& shard, const Au
   return bytes;
 }
 
-RestoreResult replay_chain(const std::vector<BackupReader>& chain,
-                           const std::vector<BackupChain>& chains,
-                           const std::vector<LogIndex>& last_indexes, history::CityState& state,
-                           history::Indexer& indexer, ConsoleImporter console) {
+// Returns ChainReplay::get_times_us.
+std::vector<std::int64_t> replay_history(const std::vector<BackupReader>& chain,
+                                         const std::vector<LogIndex>& last_indexes,
+                                         history::CityState& state, history::Indexer& indexer,
+                                         ConsoleImporter* console) {
   const std::map<ShardId, history::ShardCursor> cursors = indexer.get_writer().read_cursors();
   OrderImporter order(chain, indexer.get_writer());
   indexer.redirect_entries(std::bind_front(&OrderImporter::write_entry, &order));
@@ -177,7 +184,17 @@ RestoreResult replay_chain(const std::vector<BackupReader>& chain,
   check_earlier_cursors(cursors, chain.front().get_manifest(), state);
   indexer.redirect_entries({});
   order.skip_original_sequences();
-  console.import_nearest_copy(chains);
+  return replay.get_times_us();
+}
+
+RestoreResult replay_chain(const std::vector<BackupReader>& chain,
+                           const std::vector<BackupChain>& chains,
+                           const std::vector<LogIndex>& last_indexes, history::CityState& state,
+                           history::Indexer& indexer, ConsoleImporter console) {
+  const std::vector<std::int64_t> times_us =
+      replay_history(chain, last_indexes, state, indexer, &console);
+  const ConsoleTable& table = state.get_shard({}).authority.get_state().console;
+  console::has_head(table) ? console.import_table(table) : console.import_nearest_copy(chains);
   console.roll_back_operations(state);
   console.skip_operation_ids();
 
@@ -185,8 +202,7 @@ RestoreResult replay_chain(const std::vector<BackupReader>& chain,
        shard = get_successor(shard)) {
     skip_original_ids(state.get_shard(shard));
   }
-  return {.time_us = std::ranges::min(replay.get_times_us()),
-          .latest_time_us = std::ranges::max(replay.get_times_us())};
+  return {.time_us = std::ranges::min(times_us), .latest_time_us = std::ranges::max(times_us)};
 }
 
 // No copy of the console's database knows the revocations that follow it.
@@ -196,13 +212,12 @@ std::vector<console::Member> invalidate_member_tokens(const storage::Path& conso
   return members.list_members();
 }
 
-// The console's copy may be later than the cut, and name characters that the state lacks.
-void purge_databases(const storage::Path& root, std::set<ObjectId> characters,
-                     const history::CityState& state, history::Indexer& indexer) {
-  if (!characters.empty() && !indexer.get_writer().purge_file(characters))
-    throw std::runtime_error("another process reads the history of the new cluster");
+// Returns the table for the new log, after the erasures. The console's database may be later than
+// the cut, and name characters that the state lacks.
+ConsoleTable export_console_table(const storage::Path& root, std::set<ObjectId> characters,
+                                  const history::CityState& state) {
   const storage::Path console_directory = console::get_console_directory(root);
-  if (!std::filesystem::exists(console::get_database_file(console_directory))) return;
+  if (!std::filesystem::exists(console::get_database_file(console_directory))) return {};
   const history::ErasureList erasures = history::read_erasure_list(history::get_erasure_file(root));
   const auto& keys = state.get_shards().front().authority.get_state().keys;
   for (const auto& [character, time_us] : erasures) {
@@ -210,6 +225,9 @@ void purge_databases(const storage::Path& root, std::set<ObjectId> characters,
   }
   if (!characters.empty())
     console::OperationLog(console_directory).erase_personal_data(characters, erasures);
+  history::Database database = console::open_database(console_directory);
+  console::insert_erasure_rows(database, erasures);
+  return console::export_table(database);
 }
 
 // Removes the erased characters' personal keys from the history, and returns their owners. Call it
@@ -247,19 +265,23 @@ void write_replicas(storage::FileSystem& file_system, const RestoreOptions& opti
   const std::set<ObjectId> erased_characters =
       indexer.get_writer().get_erasure_progress().erased_characters;
   const std::set<ObjectId> key_owners = drop_personal_keys(state, indexer.get_writer());
+  const ConsoleTable console_table =
+      export_console_table(directory.get_root(), erased_characters, state);
   std::random_device device;
   for (ShardId shard{}; to_number(shard) < addresses.size(); shard = get_successor(shard)) {
     if (options.check_interruption) options.check_interruption();
     const LogIndex index = result.indexes.emplace_back(state.get_shard(shard).get_index());
     const std::string bytes =
         make_restored_state(state.get_shard(shard), state.get_shard({}).authority, addresses,
-                            restrictions, erased_characters, key_owners, result.latest_time_us);
+                            restrictions, erased_characters, key_owners, result.latest_time_us,
+                            shard == ShardId{} ? console_table : ConsoleTable());
     const std::uint64_t log_id = bootstrap_restored_shard(
         list_initial_replicas(file_system, directory, deployment, shard), index, bytes,
         [&] { return std::uniform_int_distribution<std::uint64_t>()(device); });
     indexer.switch_log(shard, log_id, bytes);
   }
-  purge_databases(directory.get_root(), erased_characters, state, indexer);
+  if (!erased_characters.empty() && !indexer.get_writer().purge_file(erased_characters))
+    throw std::runtime_error("another process reads the history of the new cluster");
   result.erased_character_count = erased_characters.size();
   result.history_gap_count =
       history::HistoryReader(history::get_database_file(history_directory)).read_gaps().size();
@@ -351,32 +373,53 @@ RestoreResult restore_point(storage::FileSystem& file_system,
   }
 }
 
+// Returns why it has not copied the database, or "". Only that may have the keys of lost records.
+std::string copy_console_database(const storage::Path& source,
+                                  const storage::Path& console_directory,
+                                  const ConsoleTable& table) {
+  if (!std::filesystem::exists(source)) return source.string() + " does not exist";
+  try {
+    history::Database(source, history::Database::Access::read).check_pages();
+  } catch (const history::DatabaseError& error) {
+    if (error.is_resource_error()) throw;
+    return error.what();
+  }
+  storage::PosixFileSystem().create_directory(console_directory);
+  std::filesystem::permissions(console_directory, std::filesystem::perms::owner_all);
+  history::Database(source, history::Database::Access::read)
+      .copy_to(console::get_database_file(console_directory));
+  history::Database database = console::open_database(console_directory);
+  const console::TableVersion version = console::read_version(database);
+  const auto head = console::decode_head(table.get_value(console::head_key));
+  const bool is_current =
+      !head || version == head->version ||
+      (version.lineage == head->version.lineage && version.sequence > head->version.sequence);
+  return is_current ? "" : source.string() + " is older than the log";
+}
+
 std::vector<console::Member> copy_console(storage::FileSystem& file_system,
                                           const storage::Path& source_root,
                                           const storage::Path& root,
                                           const history::CityState& state,
                                           const KeptEffects& kept_effects) {
-  const storage::Path source =
-      console::get_database_file(console::get_console_directory(source_root));
-  if (!std::filesystem::exists(source)) {
-    spdlog::warn("{} does not exist, so the new city has no staff members or idempotency keys",
-                 source.string());
-    return {};
-  }
-  try {
-    history::Database(source, history::Database::Access::read).check_pages();
-  } catch (const history::DatabaseError& error) {
-    if (error.is_resource_error()) throw;
-    spdlog::warn("{}, so the new city has no staff members or idempotency keys", error.what());
-    return {};
-  }
   const storage::Path console_directory = console::get_console_directory(root);
-  file_system.create_directory(console_directory);
-  std::filesystem::permissions(console_directory, std::filesystem::perms::owner_all);
-  history::Database(source, history::Database::Access::read)
-      .copy_to(console::get_database_file(console_directory));
-  std::vector<console::Member> members = invalidate_member_tokens(console_directory);
+  const ConsoleTable& table = state.get_shards().front().authority.get_state().console;
   ConsoleImporter console(file_system, console_directory);
+  const std::string error =
+      copy_console_database(console::get_database_file(console::get_console_directory(source_root)),
+                            console_directory, table);
+  if (!error.empty() && !console::has_head(table)) {
+    spdlog::warn("{}, so the new city has no staff members or idempotency keys", error);
+    return {};
+  }
+  if (!error.empty()) {
+    spdlog::warn(
+        "{}, so the new city lacks the staff changes and idempotency keys of any records that "
+        "shard 0 has lost",
+        error);
+    console.import_table(table);
+  }
+  std::vector<console::Member> members = invalidate_member_tokens(console_directory);
   console.detach_kept_commands(state, kept_effects);
   console.roll_back_operations(state);
   console.skip_operation_ids();
@@ -452,6 +495,33 @@ RestoreResult restore_cluster(const RestoreOptions& options) {
   };
   read_intact_chains(file_system, options.source, options.check_interruption, restore_chains);
   return result;
+}
+
+void restore_history(const storage::Path& source, const storage::Path& history_directory,
+                     const history::ErasureList& erasures,
+                     const InterruptionCheck& check_interruption) {
+  storage::PosixFileSystem file_system;
+  const storage::Path temporary_directory = storage::make_temporary_path(history_directory);
+  read_intact_chains(file_system, source, check_interruption, [&](const auto& chains) {
+    const RestorePoint point = select_restore_point(chains, std::nullopt);
+    const std::optional<std::size_t> history_index = find_history_chain(chains, point.chain_index);
+    // Without a copy of the history, the oldest full file gives the most entries.
+    std::size_t first_index = history_index.value_or(point.chain_index);
+    while (!history_index && first_index > 0 && is_adjacent_chain(chains, first_index))
+      --first_index;
+    const std::vector<BackupReader> files = list_continued_files(chains, first_index);
+    std::filesystem::remove_all(temporary_directory);
+    if (history_index) extract_history(file_system, files.front(), temporary_directory);
+    history::CityState state;
+    history::Indexer indexer(file_system, temporary_directory, unlimited_retention, state);
+    indexer.set_state_time(files.front().get_manifest().end_time_us());
+    indexer.get_writer().apply_erasures(erasures);
+    replay_history(files, point.last_indexes, state, indexer, nullptr);
+    for (std::uint32_t shard = 0; shard < state.get_shards().size(); ++shard)
+      indexer.write_checkpoint(ShardId{shard});
+  });
+  std::filesystem::rename(temporary_directory, history_directory);
+  file_system.sync_directory(std::filesystem::absolute(history_directory).parent_path());
 }
 
 RestoreResult restore_from_replicas(const RestoreOptions& options) {

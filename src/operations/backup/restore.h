@@ -51,4 +51,11 @@ RestoreResult restore_cluster(const RestoreOptions& options);
 // history starts anew, because the former one may have entries of lost records.
 RestoreResult restore_from_replicas(const RestoreOptions& options);
 
+// Creates only a history, which a console of the backup's city continues from that city's log.
+// `history_directory` must be absent or empty, and stays so after an error.
+void restore_history(const std::filesystem::path& source,
+                     const std::filesystem::path& history_directory,
+                     const history::ErasureList& erasures,
+                     const InterruptionCheck& check_interruption);
+
 }  // namespace nimbara::backup

@@ -79,7 +79,7 @@ bool has_same_arguments(const Operation& saved, const std::string& arguments) {
 }
 
 HttpResponse await_result(Backend& backend, const ApiRequest& request, std::int64_t id) {
-  const Operation saved = backend.operations.wait_for_result(id, Instant());
+  const Operation saved = backend.operations.get_operation(id);
   if (saved.command != request.command ||
       !has_same_arguments(saved, request.make_operation().arguments)) {
     throw ApiError(ErrorStatus::reused_key,

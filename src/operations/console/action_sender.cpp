@@ -20,10 +20,14 @@ namespace {
 
 constexpr Duration login_retry_delay = 1s;
 
+constexpr Duration term_poll_interval = 100ms;
+
 struct Submission {
   std::optional<Operation> operation;  // Without one, it only awaits the login.
   Instant deadline;
   std::promise<std::int64_t> id;
+  // Set by the sender as it saves the operation, or by the submitter as it gives up.
+  std::shared_ptr<std::atomic_flag> is_claimed = std::make_shared<std::atomic_flag>();
 };
 
 }  // namespace
@@ -38,13 +42,6 @@ class ActionSender::Implementation final : public Process, private ClientObserve
         host_(loop_.add_host({.handle_dial_failure = [this](const std::string& cause) {
           dial_errors_.insert(cause);
         }})) {
-    for (Operation& operation : log_.list_pending()) {
-      if (operation.actor == ObjectId{}) {
-        log_.finish_operation(operation.id, unknown_result);
-      } else if (!operation.is_accepted) {
-        sent_operations_.push_back(std::move(operation));
-      }
-    }
     host_.start(*this);
     result_ = std::async(std::launch::async, [this] { loop_.run(); }).share();
   }
@@ -59,23 +56,32 @@ class ActionSender::Implementation final : public Process, private ClientObserve
   }
   void handle_message(ConnectionId connection, std::string_view message) override {
     if (client_) client_->handle_message(connection, message);
+    std::ignore = await_saved_changes();
   }
   void handle_disconnect(ConnectionId connection) override {
     if (client_) client_->handle_disconnect(connection);
   }
 
   Instant poll() override {
+    if (log_.get_term() != term_) restart_term();
     if (client_ && client_->is_finished()) client_.reset();
     const bool needs_login =
-        !client_ && !(submissions_.empty() && sent_operations_.empty() && lost_operations_.empty());
+        term_ != 0 && !client_ &&
+        !(submissions_.empty() && sent_operations_.empty() && lost_operations_.empty());
     if (needs_login && host_.get_time() >= next_login_time_) start_login();
     if (is_logged_in()) {
       drop_lost_results();
       resend_lost_operations();
     }
     send_submissions();
+    if (await_saved_changes()) {
+      for (const proto::Action& action : std::exchange(unsent_actions_, {}))
+        client_->send_action(action);
+    }
     in_flight_count_ = sent_operations_.size();
     Instant deadline = client_ ? client_->poll() : Instant::max();
+    std::ignore = await_saved_changes();
+    deadline = std::min(deadline, host_.get_time() + term_poll_interval);
     if (needs_login || (client_ && client_->is_finished())) {
       deadline = std::min(deadline, next_login_time_);
     }
@@ -90,9 +96,51 @@ class ActionSender::Implementation final : public Process, private ClientObserve
 
   [[nodiscard]] bool is_logged_in() const { return client_ && client_->is_logged_in(); }
 
+  void end_session() {
+    if (client_) client_->abort_session();
+    client_.reset();
+    sent_operations_.clear();
+    lost_operations_.clear();
+    unsent_actions_.clear();
+    has_unsaved_changes_ = false;
+    term_ = 0;
+  }
+
+  // The pending operations may be another console's.
+  void restart_term() {
+    end_session();
+    term_ = log_.get_term();
+    if (term_ == 0) return;
+    for (Operation& operation : log_.list_pending()) {
+      if (operation.actor != ObjectId{} && !operation.is_accepted)
+        sent_operations_.push_back(std::move(operation));
+    }
+  }
+
+  // Blocks while shard 0 is down, in which the service character could not act either. Returns
+  // false if the term has ended.
+  [[nodiscard]] bool await_saved_changes() {
+    if (!std::exchange(has_unsaved_changes_, false) ||
+        (log_.wait_until_saved() && log_.get_term() == term_))
+      return true;
+    end_session();
+    return false;
+  }
+
+  [[nodiscard]] std::uint64_t get_next_sequence() const {
+    const ActionBacklog backlog = client_->export_actions();
+    return backlog.first_sequence + backlog.actions.size() + unsent_actions_.size();
+  }
+
+  void enqueue_action(const proto::Action& action) {
+    unsent_actions_.push_back(action);
+    has_unsaved_changes_ = true;
+  }
+
+  // A login ends the session of any other console, so only a confirmed primary makes one.
   void start_login() {
     next_login_time_ = host_.get_time() + login_retry_delay;
-    if (gateway_addresses_.empty()) return;
+    if (gateway_addresses_.empty() || !log_.wait_until_saved(/*confirms_term=*/true)) return;
     const TokenClaims claims{.account = log_.get_service_account(),
                              .expiry_time = host_.get_wall_time() + own_token_lifetime,
                              .is_service = true};
@@ -148,11 +196,10 @@ class ActionSender::Implementation final : public Process, private ClientObserve
     for (; !lost_operations_.empty() && sent_operations_.size() < max_action_window;
          lost_operations_.pop_front()) {
       Operation& operation = sent_operations_.emplace_back(std::move(lost_operations_.front()));
-      const ActionBacklog backlog = client_->export_actions();
-      operation.action_sequence = backlog.first_sequence + backlog.actions.size();
+      operation.action_sequence = get_next_sequence();
       operation.is_accepted = false;
       log_.renumber_action(operation.id, operation.action_sequence);
-      client_->send_action(operation.action);
+      enqueue_action(operation.action);
     }
   }
 
@@ -169,6 +216,7 @@ class ActionSender::Implementation final : public Process, private ClientObserve
       if (is_logged_in() && !submission.operation) {
         submission.id.set_value(0);
       } else if (is_logged_in() && sent_operations_.size() < max_action_window) {
+        if (submission.is_claimed->test_and_set()) continue;
         try {
           submission.id.set_value(send_operation(*std::move(submission.operation)));
         } catch (const ApiError&) {
@@ -184,6 +232,7 @@ class ActionSender::Implementation final : public Process, private ClientObserve
   }
 
   [[nodiscard]] std::string describe_delay() const {
+    if (term_ == 0) return "this console is not the primary";
     if (is_logged_in()) return fmt::format("{} actions await their results", max_action_window);
     if (gateway_addresses_.empty()) return "the console knows no gateway; start it with --gateways";
     std::set<std::string> causes = dial_errors_;
@@ -201,23 +250,23 @@ class ActionSender::Implementation final : public Process, private ClientObserve
     if (const auto& key = operation.idempotency_key) {
       if (const auto earlier = log_.find_by_key(operation.staff_name, *key)) return earlier->id;
     }
-    const ActionBacklog backlog = client_->export_actions();
     operation.actor = client_->get_character();
-    operation.action_sequence = backlog.first_sequence + backlog.actions.size();
+    operation.action_sequence = get_next_sequence();
     log_.detect_gap(operation.actor, operation.action_sequence - 1);
     if (operation.idempotency_key) require_complete_keys();
     operation.id = log_.insert_operation(operation);
-    client_->send_action(operation.action);
+    enqueue_action(operation.action);
     return sent_operations_.emplace_back(std::move(operation)).id;
   }
 
-  // The next action acknowledges this result. The host writes to a player link only after a poll,
-  // so the result is saved first.
+  // The next action acknowledges this result. The host writes to a player link only between its
+  // calls of this process, which each await the log, so the result is saved first.
   void handle_result(const proto::ActionResult& result) override {
     drop_results_before(result.sequence());
     if (sent_operations_.empty() || sent_operations_.front().action_sequence != result.sequence())
       return;
     const Operation& operation = sent_operations_.front();
+    has_unsaved_changes_ = true;
     if (operation.action.has_staff() && result.code() == proto::RESULT_OK) {
       log_.mark_accepted(operation.id);
     } else {
@@ -248,7 +297,10 @@ class ActionSender::Implementation final : public Process, private ClientObserve
   OperationLog& log_;
   net::EventLoop loop_;
   net::Host& host_;
+  std::uint64_t term_ = 0;  // That of log_, for which the members below are valid.
   std::optional<Client> client_;
+  std::vector<proto::Action> unsent_actions_;  // Of the last sent_operations_; they await the log.
+  bool has_unsaved_changes_ = false;
   Instant next_login_time_;
   std::string session_error_;
   std::set<std::string> dial_errors_;             // Since submissions_ was last empty.
@@ -275,6 +327,7 @@ void ActionSender::await_login(Instant deadline) { await_submission(std::nullopt
 std::int64_t ActionSender::await_submission(std::optional<Operation> operation, Instant deadline) {
   const auto submission = std::make_shared<Submission>(Submission{std::move(operation), deadline});
   std::future<std::int64_t> id = submission->id.get_future();
+  const std::shared_ptr<std::atomic_flag> is_claimed = submission->is_claimed;
   implementation_->loop_.post([sender = implementation_.get(), submission] {
     std::deque<Submission>& queue = sender->submissions_;
     if (queue.empty()) sender->dial_errors_.clear();
@@ -283,7 +336,12 @@ std::int64_t ActionSender::await_submission(std::optional<Operation> operation, 
     queue.insert(next, std::move(*submission));
     sender->host_.request_poll();
   });
-  while (id.wait_for(100ms) != std::future_status::ready) check_running();
+  while (id.wait_for(100ms) != std::future_status::ready) {
+    check_running();
+    // The thread answers at the deadline with a more specific cause, unless it awaits the log.
+    if (Instant::clock::now() >= deadline + 2 * term_poll_interval && !is_claimed->test_and_set())
+      throw ApiError(ErrorStatus::unavailable, "shard 0 does not answer; nothing was sent");
+  }
   return id.get();
 }
 

@@ -1,7 +1,8 @@
 // Sends the console's actions as a service character, each exactly once.
 //
-// An action is saved with its sequence before it is sent. After a crash the saved actions without a
-// result are the client's backlog, and the character's owner drops a sequence that it has applied.
+// The log has an action with its sequence before it is sent, and its result before that is
+// acknowledged. After a crash or a takeover the actions without a result are the client's backlog,
+// and the character's owner drops a sequence that it has applied.
 #pragma once
 
 #include <functional>
@@ -18,8 +19,9 @@ class ActionSender {
                std::function<std::string()> read_token_secret, OperationLog& log);
   ~ActionSender();
 
-  // Saves and sends `operation`, and returns its id; or returns the id of the operation that has
-  // its idempotency key. Throws ApiError, with nothing saved, if it is not sent by `deadline`.
+  // Inserts `operation`, which is sent once the log has it, and returns its id; or returns the id
+  // of the operation that has its idempotency key. Throws ApiError, with nothing saved, if it is
+  // not sent by `deadline`.
   [[nodiscard]] std::int64_t submit_operation(Operation operation, Instant deadline);
   // A login rolls back the operations that a forced recovery has lost. Throws like
   // submit_operation.

@@ -1,5 +1,6 @@
 // The endpoints for the machines and for player tokens.
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <future>
 
@@ -20,6 +21,7 @@ using nlohmann::json;
 
 constexpr std::uint64_t max_replica_lag_entry_count = 1'000;
 constexpr Duration max_history_age = 30s;
+constexpr Duration result_save_timeout = 2s;
 constexpr std::uint32_t min_clock_rate_permille = 950;
 constexpr std::uint32_t max_log_silence_ms = 1'000;
 
@@ -173,7 +175,11 @@ HttpResponse report_status(Backend& backend, const ApiRequest& /*request*/) {
   }
   const json history = describe_history(backend.history, problems);
   const json gateways = describe_gateways(probe.get(), problems);
+  json console{{"role", backend.operations.get_term() != 0 ? "primary" : "starting"}};
+  if (const std::string primary = backend.operations.get_other_primary(); !primary.empty())
+    console = {{"role", "standby"}, {"primary", primary}};
   return make_json_response({{"problems", problems},
+                             {"console", console},
                              {"shards", shards},
                              {"gateways", gateways},
                              {"history", history},
@@ -188,7 +194,7 @@ Operation save_success(Backend& backend, const ApiRequest& request,
   operation.result = success_result;
   operation.detail = detail;
   return backend.operations.wait_for_result(backend.operations.insert_operation(operation),
-                                            Instant());
+                                            request.deadline);
 }
 
 HttpResponse dismiss_failure(Backend& backend, const ApiRequest& request) {
@@ -225,7 +231,14 @@ HttpResponse drain_node(Backend& backend, const ApiRequest& request) {
     backend.operations.finish_operation(id, get_result_name(proto::RESULT_UNKNOWN_TARGET),
                                         R"("no log leader has such a node")");
   }
-  return make_operation_response(backend.operations.wait_for_result(id, Instant()));
+  try {
+    std::ignore = backend.operations.wait_for_result(
+        id, std::min(request.deadline, Instant::clock::now() + result_save_timeout));
+  } catch (const ApiError&) {
+    // Another district's node drains while shard 0 is down. The log gets the entry afterwards.
+    spdlog::warn("shard 0 has yet to save the drain in the staff log");
+  }
+  return make_operation_response(backend.operations.get_operation(id));
 }
 
 // The log omits the token.

@@ -13,6 +13,7 @@ enum class ErrorStatus : std::uint16_t {
   wrong_method = 405,
   reused_key = 422,
   rate_limited = 429,
+  unknown_outcome = 500,
   unavailable = 503,
 };
 

@@ -11,8 +11,8 @@ namespace fs = std::filesystem;
 
 constexpr int schema_version = 3;
 
-// The service account is random, so that two console directories never share action sequences.
-// backup/console_copy.cpp reads and writes these tables too.
+// The service account is random, so that two unrelated databases never share action sequences.
+// The log stores the columns of replicated_tables by position.
 constexpr auto version_1_tables = R"(
 CREATE TABLE members (
   name TEXT PRIMARY KEY, role TEXT NOT NULL, token_hash BLOB NOT NULL UNIQUE,
@@ -47,7 +47,40 @@ ALTER TABLE members ADD endpoints TEXT NOT NULL DEFAULT '[]';
 PRAGMA user_version = 3;
 )";
 
+// `outbox` has the keys of the rows that the log may lack, or '' for a renewal of the head.
+// `is_migrating` marks rows of an earlier release, of which the log has no copy yet.
+constexpr auto replication_tables = R"(
+CREATE TABLE erasures (
+  character TEXT PRIMARY KEY, id INTEGER NOT NULL, account_checksum INTEGER NOT NULL,
+  city_start_us INTEGER NOT NULL, account_hash INTEGER NOT NULL, time_us INTEGER NOT NULL);
+CREATE TABLE webhooks (name TEXT PRIMARY KEY, state TEXT NOT NULL);
+CREATE TABLE outbox (position INTEGER PRIMARY KEY AUTOINCREMENT, key TEXT NOT NULL);
+CREATE TABLE replication (
+  lineage TEXT NOT NULL, sequence INTEGER NOT NULL, writer TEXT NOT NULL,
+  is_migrating INTEGER NOT NULL, other_primary TEXT NOT NULL, drop_count INTEGER NOT NULL);
+INSERT INTO replication VALUES (
+  '', 0, '', EXISTS (SELECT 1 FROM members) OR EXISTS (SELECT 1 FROM operations), '', 0);
+)";
+
+void add_replication_tables(history::Database& database) {
+  database.execute(replication_tables);
+  for (const ReplicatedTable& table : replicated_tables) {
+    for (const std::string_view event : {"INSERT", "UPDATE", "DELETE"}) {
+      database.execute(fmt::format(
+          "CREATE TRIGGER {0}_{1} AFTER {1} ON {0} BEGIN INSERT INTO outbox (key) VALUES ({2}); "
+          "END",
+          table.name, event, table.make_key_expression(event == "DELETE" ? "OLD" : "NEW")));
+    }
+  }
+}
+
 }  // namespace
+
+std::string ReplicatedTable::make_key_expression(std::string_view row) const {
+  if (prefix == 's') return "'s'";
+  return fmt::format("printf('{}{}', {}.{})", prefix, prefix == 'o' ? "%016x" : "%s", row,
+                     key_column);
+}
 
 history::Database open_database(const fs::path& directory) {
   storage::PosixFileSystem().create_directory(directory);  // SQLite syncs only inside it.
@@ -60,6 +93,10 @@ history::Database open_database(const fs::path& directory) {
   }
   if (database.query_integer("PRAGMA user_version") == 1) database.execute(version_2_changes);
   if (database.query_integer("PRAGMA user_version") == 2) database.execute(version_3_changes);
+  if (database.query_integer("PRAGMA user_version") == 3 &&
+      database.query_integer("SELECT count(*) FROM sqlite_schema WHERE name = 'outbox'") == 0) {
+    add_replication_tables(database);
+  }
   database.execute("COMMIT");
   database.enable_write_ahead_log();
   const std::int64_t version = database.query_integer("PRAGMA user_version");

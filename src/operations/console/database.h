@@ -1,8 +1,10 @@
 // The files of a console directory, which only its owner can read.
 //
-//   console.sqlite   the staff members and the operations
+//   console.sqlite   a copy of the log's table of members and operations; see table_format.h
 //   local.json       {url, token} of the running console, for the CLI on its machine
 #pragma once
+
+#include <array>
 
 #include "operations/history/database/sqlite.h"
 
@@ -22,6 +24,21 @@ namespace nimbara::console {
     const std::filesystem::path& directory) {
   return directory / "local.json";
 }
+
+// The tables that the log keeps, by ascending prefix.
+struct ReplicatedTable {
+  // Returns the SQL for the log's key of `row`, which is this table's name, NEW or OLD.
+  [[nodiscard]] std::string make_key_expression(std::string_view row) const;
+
+  char prefix;
+  std::string_view name;
+  std::string_view key_column;
+};
+inline constexpr std::array<ReplicatedTable, 5> replicated_tables{{{'e', "erasures", "character"},
+                                                                   {'m', "members", "name"},
+                                                                   {'o', "operations", "id"},
+                                                                   {'s', "service", "''"},
+                                                                   {'w', "webhooks", "name"}}};
 
 // Creates the directory and the tables if they are missing. Every commit is synced. Throws
 // std::runtime_error for another schema version.

@@ -10,6 +10,7 @@
 #include "game/transaction/custom_fields.h"
 #include "game/transaction/objects.h"
 #include "operations/console/api_error.h"
+#include "operations/console/table_format.h"
 #include "operations/history/database/time_text.h"
 #include "operations/history/follower/city_snapshot.h"
 
@@ -82,10 +83,19 @@ void Eraser::run_passes(const std::stop_token& stop) {
   std::set<ObjectId> previous_characters;
   std::size_t previous_target_count = SIZE_MAX;
   while (sleep_for(min_pass_interval, stop)) {
-    start_marked_erasures();
-    review_completed_erasures();
+    const bool is_primary = operations_.get_term() != 0;
+    if (is_primary) {
+      start_marked_erasures();
+      review_completed_erasures();
+    } else {
+      reviewed_version_.reset();
+    }
     std::set<ObjectId> characters = history_.get_erasure_progress().unpurged_characters;
     characters.insert(reopened_characters_.begin(), reopened_characters_.end());
+    if (!is_primary && !characters.empty()) {
+      const std::set<ObjectId> reported = operations_.list_erased_characters(/*is_reported=*/true);
+      std::erase_if(characters, [&](ObjectId id) { return !reported.contains(id); });
+    }
     if (std::exchange(previous_characters, characters) != characters) {
       pass_time = {};
       previous_target_count = SIZE_MAX;
@@ -95,6 +105,13 @@ void Eraser::run_passes(const std::stop_token& stop) {
     while (characters.size() > max_pass_character_count) characters.erase(characters.begin());
     bool has_progressed = false;
     try {
+      list_.synchronize_list();  // The log gets the list before the commands, which remove the
+                                 // names.
+      if (!is_primary) {
+        city_.require_current_state();
+        purge_files(characters, stop);
+        continue;
+      }
       const auto is_erasure = [](const Operation& operation) {
         return operation.action.staff().has_erase();
       };
@@ -177,7 +194,7 @@ void Eraser::review_completed_erasures() {
       city_.require_current_state();
       // A restore has completed these, or the console has stopped just before their entry.
       std::ranges::set_intersection(
-          characters, operations_.list_unreported_erasures(),
+          characters, operations_.list_erased_characters(/*is_reported=*/false),
           std::inserter(reopened_characters_, reopened_characters_.end()));
       if (!find_targets(characters, /*includes_unmigrated=*/true,
                         /*includes_unknown_subjects=*/false)
@@ -202,14 +219,34 @@ std::size_t Eraser::run_pass(const std::set<ObjectId>& characters, const std::st
     ++migration_pass_count_;
     return targets.size();
   }
-  operations_.erase_personal_data(characters, history_.read_erasure_list());
-  history_.purge_files(characters);
-  std::erase_if(reopened_characters_, [&](ObjectId id) { return characters.contains(id); });
+  purge_files(characters, stop);
   operations_.insert_operation({.staff_name = eraser_name,
                                 .command = "erased",
                                 .arguments = describe_erased_characters(characters),
                                 .result = success_result});
   return 0;
+}
+
+void Eraser::purge_files(const std::set<ObjectId>& characters, const std::stop_token& stop) {
+  const std::uint64_t term = operations_.get_term();
+  operations_.erase_personal_data(characters, history_.read_erasure_list());
+  if (term != 0) {
+    const bool is_saved = operations_.wait_until_saved();
+    std::int64_t sequence = 0;
+    operations_.read_database(
+        [&](history::Database& database) { sequence = read_version(database).sequence; });
+    for (bool is_read = false; !is_read;) {
+      if (!is_saved || operations_.get_term() != term || !sleep_for(5 * window_poll_interval, stop))
+        throw ApiError(ErrorStatus::unavailable, "the log lacks the redacted staff log");
+      history_.read_state([&](const history::CityState& state) {
+        const ConsoleTable& table = state.get_shards().front().authority.get_state().console;
+        is_read =
+            decode_head(table.get_value(head_key)).value_or(Head()).version.sequence >= sequence;
+      });
+    }
+  }
+  history_.purge_files(characters);
+  std::erase_if(reopened_characters_, [&](ObjectId id) { return characters.contains(id); });
 }
 
 Eraser::Targets Eraser::find_targets(const std::set<ObjectId>& characters, bool includes_unmigrated,

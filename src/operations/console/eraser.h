@@ -2,6 +2,7 @@
 //
 // It saves no state. Each pass scans the whole city and sends a command to every root that still
 // has personal data, until a pass finds none. So it also completes an erasure after a crash.
+// A standby only purges its own files, once the primary has reported the erasure.
 #pragma once
 
 #include <condition_variable>
@@ -9,14 +10,15 @@
 
 #include "operations/console/action_sender.h"
 #include "operations/console/city_reader.h"
+#include "operations/console/history_state.h"
 
 namespace nimbara::console {
 
 class Eraser {
  public:
   Eraser(const history::HistoryService& history, const CityReader& city, OperationLog& operations,
-         ActionSender& sender)
-      : history_(history), city_(city), operations_(operations), sender_(sender) {}
+         ActionSender& sender, ErasureMirror& list)
+      : history_(history), city_(city), operations_(operations), sender_(sender), list_(list) {}
 
  private:
   // The roots with personal data, each with its StaffCommand.Erase.offered_items.
@@ -30,6 +32,8 @@ class Eraser {
   void review_completed_erasures();
   // Returns the number of roots that had personal data.
   std::size_t run_pass(const std::set<ObjectId>& characters, const std::stop_token& stop);
+  // Also waits until the history's copy of the log has the redacted staff log.
+  void purge_files(const std::set<ObjectId>& characters, const std::stop_token& stop);
   // With `includes_unknown_subjects`, an offer counts if its item no longer shows whom it concerns.
   [[nodiscard]] Targets find_targets(const std::set<ObjectId>& characters, bool includes_unmigrated,
                                      bool includes_unknown_subjects) const;
@@ -42,6 +46,7 @@ class Eraser {
   const CityReader& city_;
   OperationLog& operations_;
   ActionSender& sender_;
+  ErasureMirror& list_;
   std::optional<std::uint64_t> reviewed_version_;  // Of the world definition.
   std::set<ObjectId> reopened_characters_;         // Those that the review has to erase again.
   int migration_pass_count_ = 0;                   // The passes that have woken unmigrated objects.

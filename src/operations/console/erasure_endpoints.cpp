@@ -39,7 +39,7 @@ Operation save_request(Backend& backend, const ApiRequest& request,
   operation.arguments = describe_erased_characters(characters);
   operation.result = unknown_result;
   return backend.operations.wait_for_result(backend.operations.insert_operation(operation),
-                                            Instant());
+                                            request.deadline);
 }
 
 // The user's row orders the erasure with its bans. Once it has the mark, the Eraser completes the

@@ -44,9 +44,15 @@ HttpResponse read_history(Backend& backend, const ApiRequest& request) {
 
 HttpResponse read_events(Backend& backend, const ApiRequest& request) {
   const history::HistoryReader& reader = backend.history.get_reader();
-  const std::int64_t after = request.arguments["after"];
+  const std::string after = request.arguments["after"];
   history::FeedQuery query{.limit = request.arguments["limit"]};
-  query.after_sequence = after >= 0 ? after : reader.read_tail_cursor(-after - 1);
+  if (const json number = json::parse(after, nullptr, false);
+      number.is_number_integer() && std::abs(number.get<double>()) <= max_sequence) {
+    const std::int64_t sequence = number;
+    query.after_sequence = sequence >= 0 ? sequence : reader.read_tail_cursor(-sequence - 1);
+  } else {
+    query.after_cursor = history::parse_feed_cursor(after);
+  }
   query.names = split_list(request.arguments.value("names", ""));
   if (request.member.role == StaffRole::integration) {
     query.omits_private_text = true;
@@ -55,8 +61,11 @@ HttpResponse read_events(Backend& backend, const ApiRequest& request) {
     for (const std::string& name : query.names) request.member.require_scope(&Scope::events, name);
   }
   const history::FeedPage page = reader.read_feed(query);
+  const history::FeedCursor next = reader.advance_cursor(
+      query.after_cursor.value_or(history::FeedCursor()), page.next_after_sequence);
   return make_json_response({{"entries", page.entries},
-                             {"next", page.next_after_sequence},
+                             {"next", history::format_feed_cursor(next)},
+                             {"last_sequence", page.next_after_sequence},
                              {"has_more", page.has_more},
                              {"has_gap", page.has_gap}});
 }
@@ -105,9 +114,9 @@ std::vector<Endpoint> list_history_endpoints() {
        query,
        viewer,
        "Read the saved events after a cursor",
-       {make_integer("after", "`next` of the last page; -1 is the end, -101 is 100 entries earlier",
-                     -max_sequence, max_sequence)
-            .make_optional(0),
+       {make_text("after", "`next` of the last page; -1 is the end, -101 is 100 entries earlier",
+                  history::max_cursor_byte_count)
+            .make_optional("0"),
         make_text("names", "Names or prefixes with *, separated by commas", 4'096).make_optional(),
         limit},
        read_events,

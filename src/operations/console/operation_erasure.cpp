@@ -113,15 +113,16 @@ bool vacuum_database(history::Database& database) {
 
 void OperationLog::update_operation(const Operation& operation) {
   const std::lock_guard lock(mutex_);
-  database_.prepare("UPDATE operations SET command = ?, arguments = ?, result = ? WHERE id = ?")
-      .run(operation.command, operation.arguments, operation.result, operation.id);
+  update_rows("UPDATE operations SET command = ?, arguments = ?, result = ? WHERE id = ?",
+              operation.command, operation.arguments, operation.result, operation.id);
 }
 
-std::set<ObjectId> OperationLog::list_unreported_erasures() {
+std::set<ObjectId> OperationLog::list_erased_characters(bool is_reported) {
   const std::lock_guard lock(mutex_);
   history::Statement rows = database_.prepare(
       "SELECT CAST(value AS INTEGER) FROM operations, json_each(arguments, '$.characters') "
-      "WHERE command IN ('erase', 'erased') GROUP BY value HAVING max(command) = 'erase'");
+      "WHERE command IN ('erase', 'erased') GROUP BY value HAVING max(command) = ?");
+  rows.bind(std::string_view(is_reported ? "erased" : "erase"));
   std::set<ObjectId> characters;
   while (rows.step()) characters.insert(rows.get_integer<ObjectId>(0));
   return characters;
@@ -143,11 +144,11 @@ void OperationLog::erase_personal_data(const std::set<ObjectId>& characters,
     operation.action.ParseFromString(rows.get_bytes(4));
     if (redactor.redact_operation(operation)) operations.push_back(std::move(operation));
   }
-  history::Statement update = database_.prepare(
-      "UPDATE operations SET arguments = ?, action = ?, detail = nullif(?, '') WHERE id = ?");
   for (const Operation& operation : operations) {
-    update.run(operation.arguments, history::Blob{operation.action.SerializeAsString()},
-               operation.detail, operation.id);
+    update_rows(
+        "UPDATE operations SET arguments = ?, action = ?, detail = nullif(?, '') WHERE id = ?",
+        operation.arguments, history::Blob{operation.action.SerializeAsString()}, operation.detail,
+        operation.id);
   }
   if (!vacuum_database(database_))
     throw std::runtime_error("a reader of console.sqlite keeps its write-ahead log in use");

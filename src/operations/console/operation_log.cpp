@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "operations/console/api_error.h"
+#include "operations/console/table_format.h"
 #include "operations/history/database/time_text.h"
 
 namespace nimbara::console {
@@ -28,9 +30,8 @@ void to_json(nlohmann::json& json, const Operation& operation) {
 
 std::string describe_gap(const OperationGap& gap) {
   return fmt::format(
-      "console.sqlite is new or an older copy, and lacks the idempotency keys of applied actions "
-      "(count: "
-      "{}); "
+      "the staff log lacks the idempotency keys of applied actions (count: {}), because a "
+      "console.sqlite of an earlier release was lost or outdated; "
       "new keys are refused until an administrator runs `nimbara staff acknowledge {}`",
       gap.action_count, gap.id);
 }
@@ -75,6 +76,7 @@ std::int64_t OperationLog::insert_operation(const Operation& operation) {
 }
 
 std::int64_t OperationLog::insert_row(const Operation& operation) {
+  if (term_ == 0) throw_missing_term();
   database_
       .prepare(
           "INSERT INTO operations (time_us, staff_name, command, arguments, idempotency_key, "
@@ -84,39 +86,37 @@ std::int64_t OperationLog::insert_row(const Operation& operation) {
            operation.arguments, operation.idempotency_key, operation.actor,
            operation.action_sequence, history::Blob{operation.action.SerializeAsString()},
            operation.result, operation.detail);
+  notify_change();
   return database_.get_last_row_id();
 }
 
 void OperationLog::mark_accepted(std::int64_t id) {
   const std::lock_guard lock(mutex_);
-  database_.prepare("UPDATE operations SET is_accepted = 1 WHERE id = ?").run(id);
+  update_rows("UPDATE operations SET is_accepted = 1 WHERE id = ?", id);
 }
 
 void OperationLog::renumber_action(std::int64_t id, std::uint64_t sequence) {
   const std::lock_guard lock(mutex_);
-  database_.prepare("UPDATE operations SET action_sequence = ?, is_accepted = 0 WHERE id = ?")
-      .run(sequence, id);
+  update_rows("UPDATE operations SET action_sequence = ?, is_accepted = 0 WHERE id = ?", sequence,
+              id);
 }
 
 void OperationLog::finish_operation(std::int64_t id, const std::string& result,
                                     const std::string& detail, ObjectId object) {
   const std::lock_guard lock(mutex_);
-  database_
-      .prepare(
-          "UPDATE operations SET result = ?, detail = coalesce(nullif(?, ''), detail), object = ? "
-          "WHERE id = ? AND result IS NULL")
-      .run(result, detail, object, id);
-  result_condition_.notify_all();
+  update_rows(
+      "UPDATE operations SET result = ?, detail = coalesce(nullif(?, ''), detail), object = ? "
+      "WHERE id = ? AND result IS NULL",
+      result, detail, object, id);
 }
 
 void OperationLog::roll_back_lost_operations(ObjectId actor, std::uint64_t next_sequence) {
   const std::lock_guard lock(mutex_);
-  database_
-      .prepare(
-          "UPDATE operations SET result = 'ROLLED_BACK', idempotency_key = NULL, detail = NULL, "
-          "object = NULL WHERE actor != 0 AND (actor != ? OR action_sequence >= ?) AND "
-          "result NOT IN ('ROLLED_BACK', 'UNKNOWN')")
-      .run(actor, next_sequence);
+  update_rows(
+      "UPDATE operations SET result = 'ROLLED_BACK', idempotency_key = NULL, detail = NULL, "
+      "object = NULL WHERE actor != 0 AND (actor != ? OR action_sequence >= ?) AND "
+      "result NOT IN ('ROLLED_BACK', 'UNKNOWN')",
+      actor, next_sequence);
 }
 
 std::optional<Operation> OperationLog::find_by_key(const std::string& staff_name,
@@ -134,13 +134,32 @@ bool OperationLog::has_equal_operation(const Operation& operation, std::int64_t 
               .empty();
 }
 
+Operation OperationLog::get_operation(std::int64_t id) {
+  const std::lock_guard lock(mutex_);
+  return select_operations("id = ?", id).at(0);
+}
+
 Operation OperationLog::wait_for_result(std::int64_t id, Instant deadline) {
   std::unique_lock lock(mutex_);
+  const std::uint64_t term = term_;
   Operation operation;
   result_condition_.wait_until(lock, deadline, [&] {
+    if (term == 0 || term_ != term) return true;
     operation = select_operations("id = ?", id).at(0);
+    if (has_replicator_ && !operation.result.empty() &&
+        database_.prepare("SELECT 1 FROM outbox WHERE key = ?")
+            .bind(make_operation_key(id))
+            .step()) {
+      operation.result.clear();
+      operation.detail.clear();
+    }
     return !operation.result.empty() || is_stopping_;
   });
+  if (term == 0 || term_ != term ||
+      (has_replicator_ && operation.result.empty() && id > saved_operation_id_)) {
+    throw ApiError(ErrorStatus::unknown_outcome,
+                   "shard 0 has not saved the operation, which may still run; repeat the request");
+  }
   return operation;
 }
 
@@ -181,7 +200,7 @@ void OperationLog::detect_gap(ObjectId actor, std::uint64_t last_sequence) {
   const std::vector<Operation> latest = select_operations(
       "actor = ? AND result IS NOT 'ROLLED_BACK' ORDER BY id DESC LIMIT 1", actor);
   const std::uint64_t saved_sequence = latest.empty() ? 0 : latest.front().action_sequence;
-  if (last_sequence <= saved_sequence) return;
+  if (last_sequence <= saved_sequence || term_ == 0) return;
   insert_row({.staff_name = "local:console",
               .command = "gap",
               .arguments = nlohmann::json{{"action_count", last_sequence - saved_sequence}}.dump(),

@@ -1,9 +1,10 @@
 // The log of what staff members and integrations did. It is also the table of idempotency keys and
-// the outbox of the service character's actions, so one commit saves all three.
+// the backlog of the service character's actions, so one row has all three.
 #pragma once
 
 #include <atomic>
 #include <condition_variable>
+#include <functional>
 #include <mutex>
 #include <nlohmann/json_fwd.hpp>
 #include <set>
@@ -53,11 +54,40 @@ struct OperationGap {
 
 [[nodiscard]] std::string describe_gap(const OperationGap& gap);
 
-// Thread-safe. Each change is synced before its method returns.
+// Thread-safe. Each change is synced locally before its method returns, and a Replicator saves it
+// in the log afterwards. Outside a term as the primary, an insertion throws ApiError, and any other
+// change is ignored.
 class OperationLog {
  public:
-  explicit OperationLog(const std::filesystem::path& directory)
-      : database_(open_database(directory)) {}
+  // Without a Replicator there is one endless term, and each change counts as saved.
+  explicit OperationLog(const std::filesystem::path& directory, bool has_replicator = false)
+      : has_replicator_(has_replicator),
+        term_(has_replicator ? 0 : 1),
+        database_(open_database(directory)) {}
+
+  // Returns the number of this process's term as the primary, or 0 outside one.
+  [[nodiscard]] std::uint64_t get_term() const { return term_; }
+  // The same, but it waits while the console starts, and throws ApiError instead of returning 0.
+  [[nodiscard]] std::uint64_t await_term(Instant deadline);
+  // Returns whether the console is the primary or a standby by `deadline`, and no longer starting.
+  [[nodiscard]] bool await_role(Instant deadline);
+  // Describes the other console that is the primary, or returns "".
+  [[nodiscard]] std::string get_other_primary();
+  // Waits until the log has every change so far. Returns false if the term or the waiting ends
+  // first. With `confirms_term`, the log must accept a record that follows this call.
+  [[nodiscard]] bool wait_until_saved(bool confirms_term = false);
+  void read_database(const std::function<void(history::Database&)>& read);
+  // Runs `write` in a transaction, unless there is no term.
+  void write_as_primary(const std::function<void(history::Database&)>& write);
+
+  // These are for the Replicator. A term begins with an empty outbox.
+  void begin_term();
+  void end_term();
+  // Returns whether `primary` differs from that of the previous call.
+  [[nodiscard]] bool enter_standby(const std::string& primary);
+  // The log has the outbox up to `position`, and the operations up to `operation_id`.
+  void mark_saved(std::int64_t position, std::int64_t operation_id);
+  void wait_for_change(Duration timeout);
 
   [[nodiscard]] std::string get_service_account();
 
@@ -78,7 +108,9 @@ class OperationLog {
                                                      const std::string& idempotency_key);
   // Compares the staff name, the command and the arguments.
   [[nodiscard]] bool has_equal_operation(const Operation& operation, std::int64_t since_us);
-  // Returns the operation once it has a result, or as it is at `deadline` or after stop_waiting.
+  [[nodiscard]] Operation get_operation(std::int64_t id);
+  // Returns the operation once the log has its result, or as pending at `deadline` or after
+  // stop_waiting. Throws ApiError if the log lacks the operation then, or if the term has ended.
   [[nodiscard]] Operation wait_for_result(std::int64_t id, Instant deadline);
   void stop_waiting();
   // By action_sequence.
@@ -104,8 +136,8 @@ class OperationLog {
   void erase_personal_data(const std::set<ObjectId>& characters, const history::ErasureList& list);
   // Saves the command, the arguments and the result of an inserted operation without an action.
   void update_operation(const Operation& operation);
-  // Returns the characters that have an entry `erase`, but no entry `erased`.
-  [[nodiscard]] std::set<ObjectId> list_unreported_erasures();
+  // Returns the characters that have an entry `erased`, or else those that have only `erase`.
+  [[nodiscard]] std::set<ObjectId> list_erased_characters(bool is_reported);
 
  private:
   template <typename... Values>
@@ -113,9 +145,27 @@ class OperationLog {
                                                          const Values&... values);
 
   std::int64_t insert_row(const Operation& operation);
+  // Runs `statement` with `values`, unless there is no term.
+  template <typename... Values>
+  void update_rows(std::string_view statement, const Values&... values) {
+    if (term_ == 0) return;
+    database_.prepare(statement).run(values...);
+    notify_change();
+  }
+  void notify_change();
+  [[noreturn]] void throw_missing_term() const;
 
+  const bool has_replicator_;
   std::mutex mutex_;
-  std::condition_variable result_condition_;
+  std::condition_variable
+      result_condition_;  // Also for a change of the term or the saved position.
+  std::condition_variable change_condition_;
+  bool has_new_change_ = false;      // Since the last wait_for_change.
+  std::atomic<std::uint64_t> term_;  // It changes only under mutex_.
+  std::uint64_t term_count_ = 0;
+  std::string other_primary_;
+  std::int64_t saved_position_ = 0;
+  std::int64_t saved_operation_id_ = 0;
   bool is_stopping_ = false;
   std::atomic<bool> is_compared_with_others_ = false;
   history::Database database_;

@@ -9,6 +9,7 @@
 #include "operations/console/endpoint.h"
 #include "operations/console/eraser.h"
 #include "operations/console/outcome_reader.h"
+#include "operations/console/replicator.h"
 #include "operations/console/request_limiter.h"
 #include "operations/launcher/token_secret_check.h"
 #include "operations/map/assets.h"
@@ -21,6 +22,8 @@ using nlohmann::json;
 constexpr std::string_view api_prefix = "/api/";
 constexpr std::size_t worker_count = 4 * max_concurrent_request_count;
 constexpr Duration request_timeout = 10s;
+constexpr Duration member_load_timeout = 3s;
+constexpr Duration list_retry_delay = 10s;
 constexpr std::size_t max_idempotency_key_byte_count = 256;
 
 const Endpoint& find_endpoint(const HttpRequest& request, const Member& member) {
@@ -96,11 +99,10 @@ class Server::Implementation {
   Implementation(const ServerOptions& options, const history::HistoryService& history)
       : directory_(options.directory),
         members_(directory_),
-        operations_(directory_),
+        operations_(directory_, /*has_replicator=*/true),
         city_(history),
         administrator_(options.credentials, city_),
         sender_(options.gateway_addresses, options.read_token_secret, operations_),
-        outcomes_(history, operations_),
         backend_{history,
                  city_,
                  administrator_,
@@ -108,6 +110,7 @@ class Server::Implementation {
                  sender_,
                  options.read_token_secret,
                  options.gateway_addresses},
+        erasure_list_(history::get_erasure_file(directory_.parent_path()), history, operations_),
         announcer_(options.credentials, options.read_token_secret,
                    [this] { return city_.list_replica_addresses().at(0); }),
         server_(options.listen_address,
@@ -117,7 +120,8 @@ class Server::Implementation {
                  .certificate = options.certificate}),
         url_(fmt::format("{}://{}/", options.certificate.chain_file.empty() ? "http" : "https",
                          server_.get_address())),
-        chain_file_(options.certificate.chain_file) {
+        chain_file_(options.certificate.chain_file),
+        replicator_(directory_, url_, options.credentials, history, operations_) {
     publish_local_access();
   }
 
@@ -125,6 +129,11 @@ class Server::Implementation {
     std::error_code ignored_error;
     std::filesystem::remove(get_local_access_file(directory_), ignored_error);
     operations_.stop_waiting();
+    try {
+      webhooks_.save_cursors();
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("the webhooks' last cursors are not saved: {}", error.what());
+    }
   }
 
  private:
@@ -150,10 +159,11 @@ class Server::Implementation {
       const Endpoint& endpoint = find_endpoint(request, member);
       const json outdated_shards =
           request.is_post ? json() : describe_outdated_shards(backend_.history.get_status());
-      HttpResponse response = endpoint.handle_request(
-          backend_, {member, endpoint.name, read_arguments(request, endpoint),
-                     read_idempotency_key(request, endpoint), deadline});
-      return add_outdated_shards(std::move(response), outdated_shards);
+      const ApiRequest checked{member, endpoint.name, read_arguments(request, endpoint),
+                               read_idempotency_key(request, endpoint), deadline};
+      return request.is_post
+                 ? run_operation(endpoint, checked)
+                 : add_outdated_shards(endpoint.handle_request(backend_, checked), outdated_shards);
     } catch (const ApiError& error) {
       return make_error_response(error.get_status_code(), error);
     } catch (const std::invalid_argument& error) {
@@ -162,6 +172,38 @@ class Server::Implementation {
       spdlog::error("an API request failed: {}", error.what());
       return make_error_response(500, error);
     }
+  }
+
+  // After a term, the ids of its unsaved operations belong to those of another console.
+  [[nodiscard]] HttpResponse run_operation(const Endpoint& endpoint, const ApiRequest& request) {
+    const std::uint64_t term = operations_.await_term(request.deadline);
+    try {
+      HttpResponse response = endpoint.handle_request(backend_, request);
+      if (operations_.get_term() == term) return response;
+    } catch (const std::exception&) {
+      if (operations_.get_term() == term) throw;
+    }
+    throw ApiError(ErrorStatus::unknown_outcome,
+                   "another console has taken over during the request; repeat it there");
+  }
+
+  void poll() {
+    replicator_.check_running();
+    sender_.check_running();
+    if (const std::uint64_t term = operations_.get_term(); std::exchange(term_, term) != term) {
+      outcomes_ = OutcomeReader(backend_.history, operations_);
+      next_list_time_ = {};
+    }
+    if (Instant::clock::now() >= next_list_time_) synchronize_erasure_list();
+    webhooks_.poll(term_, Instant::clock::now());
+    if (term_ != 0) outcomes_.finish_commands();
+  }
+
+  void synchronize_erasure_list() try {
+    erasure_list_.synchronize_list();
+  } catch (const std::runtime_error& error) {
+    spdlog::error("the erasure list and the log's copy differ: {}", error.what());
+    next_list_time_ = Instant::clock::now() + list_retry_delay;
   }
 
   // The local token is followed by a dot and the name of the operating system's user.
@@ -178,6 +220,16 @@ class Server::Implementation {
         is_valid_member_name(token.substr(dot + 1))) {
       return {"local:" + token.substr(dot + 1), StaffRole::administrator};
     }
+    // While the log is down, a database that has had the log's members decides.
+    if (!operations_.await_role(Instant::clock::now() + member_load_timeout)) {
+      bool has_loaded_members = false;
+      operations_.read_database([&](history::Database& database) {
+        has_loaded_members = !read_version(database).lineage.empty();
+      });
+      if (!has_loaded_members || backend_.history.get_status().shards.at(0).is_reachable)
+        throw ApiError(ErrorStatus::unavailable, "the console is starting, and may lack the token");
+    }
+    if (std::optional<Member> member = members_.find_member(token)) return std::move(*member);
     throw ApiError(ErrorStatus::unauthenticated, "the token is unknown or revoked");
   }
 
@@ -188,14 +240,19 @@ class Server::Implementation {
   CityReader city_;
   LogAdministrator administrator_;
   ActionSender sender_;
-  OutcomeReader outcomes_;
   Backend backend_;
-  Eraser eraser_{backend_.history, city_, operations_, sender_};
+  ErasureMirror erasure_list_;
+  Instant next_list_time_;
+  std::uint64_t term_ = 0;  // As of the last poll.
+  OutcomeReader outcomes_{backend_.history, operations_};
+  WebhookSupervisor webhooks_{backend_.history, operations_};
+  Eraser eraser_{backend_.history, city_, operations_, sender_, erasure_list_};
   TokenSecretAnnouncer announcer_;
   RequestLimiter limiter_;
   HttpServer server_;
   std::string url_;
   std::filesystem::path chain_file_;
+  Replicator replicator_;
 };
 
 Server::Server(const ServerOptions& options, const history::HistoryService& history)
@@ -205,6 +262,8 @@ Server::~Server() = default;
 
 std::string Server::get_url() const { return implementation_->url_; }
 
+bool Server::is_primary() const { return implementation_->operations_.get_term() != 0; }
+
 void Server::reload_certificate() {
   if (implementation_->server_.reload_certificate()) implementation_->publish_local_access();
 }
@@ -213,9 +272,6 @@ std::optional<std::chrono::sys_seconds> Server::get_certificate_expiry_time() co
   return implementation_->server_.get_certificate_expiry_time();
 }
 
-void Server::poll() {
-  implementation_->sender_.check_running();
-  implementation_->outcomes_.finish_commands();
-}
+void Server::poll() { implementation_->poll(); }
 
 }  // namespace nimbara::console

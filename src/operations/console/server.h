@@ -27,7 +27,9 @@ class Server {
   ~Server();
 
   [[nodiscard]] std::string get_url() const;
-  // Collects the outcomes of staff commands. Rethrows an error that has stopped the server.
+  [[nodiscard]] bool is_primary() const;
+  // Collects the outcomes of staff commands, and saves the webhooks' cursors. Rethrows an error
+  // that has stopped the server.
   void poll();
   // As in HttpServer.
   void reload_certificate();

@@ -1,8 +1,10 @@
-// Player tokens, scenario files and import files.
+// Player tokens, feed cursors, scenario files and import files.
 #include <fstream>
 #include <jwt/jwt.hpp>
 
 #include "auth/token.h"
+#include "core/check.h"
+#include "operations/history/database/feed_cursor.h"
 #include "operations/import/row_reader.h"
 #include "tests/fuzz/targets/support.h"
 #include "tools/scenario/parser.h"
@@ -78,6 +80,20 @@ bool read_import_file(const std::string& name, const Input& input) {
 
 bool run_import_csv(const Input& input) { return read_import_file("rows.csv", input); }
 
+bool run_feed_cursor(const Input& input) try {
+  const history::FeedCursor cursor =
+      history::parse_feed_cursor(input.empty() ? "" : input.front().payload);
+  NIMBARA_CHECK(history::parse_feed_cursor(history::format_feed_cursor(cursor)) == cursor,
+                "a feed cursor differs after its formatting");
+  return true;
+} catch (const std::invalid_argument&) {
+  return false;
+}
+
+std::vector<Input> make_feed_cursor_seeds() {
+  return {{{0, "c0"}}, {{0, "cmk_0.2e1zq.3mv.-1.hpt5w_1.9a.4.0.hpt5x"}}};
+}
+
 bool run_import_json(const Input& input) { return read_import_file("rows.jsonl", input); }
 
 std::vector<Input> make_import_csv_seeds() {
@@ -103,6 +119,7 @@ std::string encode_base64_url(std::string_view bytes) {
 std::vector<Target> list_text_targets() {
   return {{"token", nullptr, run_token, make_token_seeds},
           {"scenario", nullptr, run_scenario, make_scenario_seeds},
+          {"feed_cursor", nullptr, run_feed_cursor, make_feed_cursor_seeds},
           {"import_csv", nullptr, run_import_csv, make_import_csv_seeds},
           {"import_json", nullptr, run_import_json, make_import_json_seeds}};
 }

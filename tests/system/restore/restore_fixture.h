@@ -8,6 +8,7 @@
 #include "log_store/dump.h"
 #include "operations/backup/console_copy.h"
 #include "operations/backup/history_order.h"
+#include "operations/console/table_format.h"
 #include "operations/history/database/time_text.h"
 #include "operations/launcher/deployment.h"
 #include "storage/files.h"
@@ -63,6 +64,7 @@ class RestoreTest : public AuthorityTest {
   }
 
   storage::Path write_file(bool is_full) {
+    if (has_console_table) save_console_table(is_full);
     BackupWriter writer(file_system, get_path("backups/temporary"));
     proto::BackupManifest manifest;
     manifest.set_is_full(is_full);
@@ -82,7 +84,8 @@ class RestoreTest : public AuthorityTest {
     if (order) {
       std::ignore = order->export_order(writer);
     }
-    console_.export_database(writer, is_full);
+    if (!has_console_table) add_console_copy(writer, is_full);
+    if (has_console_table) writer.set_console_account(console::read_service_account(table_));
     storage::Path path =
         storage::make_numbered_path(get_path("backups"), ++file_count_, backup_extension);
     writer.commit(manifest, path);
@@ -136,17 +139,78 @@ class RestoreTest : public AuthorityTest {
   proto::ShardState initial_state = authority.take_snapshot().to_proto();
   std::array<std::uint64_t, 2> saved_indexes{initial_state.index(), initial_state.index()};
   std::uint64_t first_log_id = 10;
+  bool has_console_table = false;  // Otherwise each file has a copy of the database.
   std::optional<OrderExporter> order;
   std::function<void(BackupWriter&, proto::BackupManifest&)> add_blocks;
 
  private:
-  ConsoleExporter console_{file_system, console::get_database_file(get_path("console")),
-                           get_path("console.temporary")};
+  // Puts the database's rows into the next state, or their changes into the next increment.
+  void save_console_table(bool is_full) {
+    history::Database database = console::open_database(get_path("console"));
+    proto::Record record;
+    proto::ChangeConsole& change = *record.mutable_change_console();
+    change.set_expected_value(table_.get_value(console::head_key));
+    const auto add_write = [&](const std::string& key, const std::string& value) {
+      change.add_writes()->set_key(key);
+      change.mutable_writes()->rbegin()->set_value(value);
+    };
+    add_write(console::head_key, console::encode_head({.change_count = file_count_ + 1}));
+    for (const std::string& key : console::list_different_keys(database, table_))
+      add_write(key, console::read_row(database, key));
+    table_.apply_writes(change);
+    if (!is_full) {
+      record.set_wall_time_us(last_times_us_[0]);
+      unsaved_records_.emplace_back(0, record.SerializeAsString());
+      return;
+    }
+    initial_state.clear_console_pages();
+    table_.get_pages().visit_pages(
+        [&](const MapPage& page) { initial_state.add_console_pages(page.encode_page()); });
+  }
+
+  // As release 0.6.0 did: an increment has only the members and the new operations, and a damaged
+  // database has no copy.
+  void add_console_copy(BackupWriter& writer, bool is_full) try {
+    const storage::Path source = console::get_database_file(get_path("console"));
+    const storage::Path path = get_path("console.temporary");
+    const std::string previous_account = std::exchange(console_account_, "");
+    if (!std::filesystem::exists(source)) return;
+    std::filesystem::remove(path);
+    history::Database(source, history::Database::Access::read).copy_to(path);
+    {
+      history::Database copy(path, history::Database::Access::create);
+      copy.check_pages();
+      for (const console::ReplicatedTable& table : console::replicated_tables) {
+        for (const char* event : {"INSERT", "UPDATE", "DELETE"})
+          copy.execute(fmt::format("DROP TRIGGER {}_{}", table.name, event));
+      }
+      for (const char* table : {"erasures", "webhooks", "outbox", "replication"})
+        copy.execute(fmt::format("DROP TABLE {}", table));
+      if (history::Statement row = copy.prepare("SELECT account FROM service"); row.step())
+        console_account_ = row.get_bytes(0);
+      const std::int64_t final_id =
+          std::exchange(final_operation_id_, copy.query_integer("SELECT max(id) FROM operations"));
+      if (!is_full && console_account_ == previous_account) {
+        copy.execute(
+            fmt::format("CREATE TABLE final_operation AS SELECT {0} AS id; DELETE FROM operations "
+                        "WHERE id <= {0}",
+                        final_id));
+      }
+    }
+    writer.set_console_account(console_account_);
+    writer.add_console(storage::read_file(file_system, path));
+  } catch (const history::DatabaseError&) {
+    console_account_.clear();
+  }
+
+  ConsoleTable table_;
+  std::string console_account_;  // That of the previous file's copy.
+  std::int64_t final_operation_id_ = 0;
   std::vector<proto::Record> payments_;
   std::array<std::size_t, 2> payment_counts_{};
   std::vector<std::pair<int, std::string>> unsaved_records_;
   std::array<std::int64_t, 2> last_times_us_{};
-  std::uint64_t file_count_ = 0;
+  std::int64_t file_count_ = 0;
 };
 
 }  // namespace nimbara::backup

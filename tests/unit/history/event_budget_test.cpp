@@ -177,36 +177,6 @@ TEST_F(EventBudgetTest, RefusesACursorOfAHistoryWhoseClockWasAhead) {
   EXPECT_THAT(reader.read_feed({9'000}).entries, SizeIs(1));
 }
 
-// The former history's sequences are ahead of the wall clock, as after a step back.
-TEST_F(EventBudgetTest, RebuiltHistoryExceedsTheFormerSequencesAtAnyWallTime) {
-  const std::filesystem::path limit_file = get_sequence_limit_file(directory.get_path());
-  HistoryWriter former(directory.get_path() / "former.sqlite");
-  former.open_sequence_limit(limit_file);
-  former.add_sequence_jump(JumpCause::shard_order, to_time_us(WallTime::clock::now() + 1h));
-  former.commit({});
-  former.skip_sequences(former.get_last_sequence() + 1'000'000);
-  former.commit({});
-
-  writer.open_sequence_limit(limit_file);
-  writer.add_sequence_jump(JumpCause::shard_order);
-  add_event(flooder, "order");
-  writer.commit({});
-
-  EXPECT_GT(writer.get_last_sequence(), former.get_last_sequence());
-  EXPECT_THAT(reader.read_feed({former.get_last_sequence()}).entries, SizeIs(1));
-}
-
-// Expected to fail: without the file of its SequenceLimit, a former history's cursor 5,000 equals a
-// sequence of this one, and skips an entry.
-TEST_F(EventBudgetTest, KnownDefectAcceptsAFormerCursorThatEqualsANewSequence) {
-  writer.add_sequence_jump(JumpCause::shard_order, 4'999);
-  add_event(flooder, "order");
-  add_event(flooder, "order");
-  writer.commit({});
-
-  EXPECT_THAT(reader.read_feed({5'000}).entries, SizeIs(1));
-}
-
 TEST_F(EventBudgetTest, AFeedPageEndsAtItsSizeAndTheNextContinues) {
   repeat_and_commit(500, [&](int) { add_event(flooder, "sms"); });
   const FeedPage page = reader.read_feed({.max_text_byte_count = 1'200});

@@ -1,5 +1,6 @@
 #include "operations/history/database/entry_rows.h"
 
+#include <charconv>
 #include <nlohmann/json.hpp>
 
 namespace nimbara::history {
@@ -65,13 +66,22 @@ std::vector<Entry> read_entries(Database& database, Statement& rows,
   return entries;
 }
 
-// A restore may have raised the entry's sequence.
+// The mark's sequence may be that of another history. It is tried first, because a migration has no
+// index of the positions yet.
 std::optional<Entry> find_marked_entry(Database& database, const ReturnMark& mark) {
-  // The last condition is get_entry_id. The first row usually matches.
+  constexpr std::size_t log_id_digit_count = 16;
+  if (mark.id.size() <= log_id_digit_count) return std::nullopt;
+  std::uint64_t log_id = 0;
+  std::uint64_t log_index = 0;
+  const char* separator = mark.id.data() + log_id_digit_count;
+  std::from_chars(mark.id.data(), separator, log_id, 16);
+  std::from_chars(separator + 1, mark.id.data() + mark.id.size(), log_index);
+  // The last condition is get_entry_id.
   Statement row = database.prepare(
-      "SELECT * FROM entries WHERE sequence >= ? AND "
+      "SELECT * FROM (SELECT * FROM entries WHERE sequence = ? UNION ALL "
+      "SELECT * FROM entries WHERE log_id = ? AND log_index = ?) WHERE "
       "printf('%016x-%d-%s%d', log_id, log_index, iif(ordinal < 0, 'o', 'e'), abs(ordinal)) = ?");
-  if (!row.bind(mark.sequence, mark.id).step()) return std::nullopt;
+  if (!row.bind(mark.sequence, log_id, log_index, mark.id).step()) return std::nullopt;
   KeyLookup keys(database);
   return read_entry(row, keys);
 }

@@ -240,21 +240,25 @@ FeedPage HistoryReader::read_feed(const FeedQuery& query) const {
                     query.after_sequence, last_sequence));
   }
   check_cursor_origin(database, query.after_sequence);
+  const LocalCursor cursor = query.after_cursor
+                                 ? resolve_feed_cursor(database, *query.after_cursor)
+                                 : LocalCursor{{}, query.after_sequence, query.after_sequence};
   // Sequences may jump, so the scan starts at the next one that exists.
   const std::uint64_t first_sequence = database.query_integer(
       fmt::format("SELECT coalesce(min(sequence), {}) FROM entries WHERE sequence > {}",
-                  last_sequence, query.after_sequence));
+                  last_sequence, cursor.scan_sequence));
   FeedPage page;
   page.next_after_sequence = std::min(last_sequence, find_scan_end(database, first_sequence));
   Statement rows = database.prepare(
       "WITH patterns AS MATERIALIZED (SELECT value FROM json_each(?3)) "
       "SELECT * FROM entries WHERE sequence > ?1 AND sequence <= ?2 AND "
+      "(?6 = '[]' OR sequence > coalesce(?6 ->> shard, 0)) AND "
       "iif(?3 = '[]', NOT is_transfer, EXISTS (SELECT 1 FROM patterns WHERE name GLOB value)) AND "
       "(NOT ?5 OR audience IS NULL OR audience ->> 'radius_m' IS NOT NULL OR "
       "audience ->> 'channel' = '*') ORDER BY sequence LIMIT ?4");
   const std::string patterns = make_name_patterns(query.names);
-  rows.bind(query.after_sequence, page.next_after_sequence, patterns, query.limit,
-            query.omits_private_text);
+  rows.bind(cursor.scan_sequence, page.next_after_sequence, patterns, query.limit,
+            query.omits_private_text, format_json(cursor.passed_sequences));
   std::size_t byte_count = 0;
   page.entries = read_entries(database, rows, [&](const Entry& entry) {
     byte_count += count_text_bytes(entry);
@@ -266,11 +270,16 @@ FeedPage HistoryReader::read_feed(const FeedQuery& query) const {
   if (page.entries.size() == query.limit || byte_count >= query.max_text_byte_count) {
     page.next_after_sequence = page.entries.back().sequence;
   }
-  page.has_log_gap = has_gap_between(database, query.after_sequence, page.next_after_sequence);
-  page.has_gap = page.has_log_gap || has_dropped_events(database, patterns, query.after_sequence,
+  page.has_log_gap = has_gap_between(database, cursor.gap_sequence, page.next_after_sequence);
+  page.has_gap = page.has_log_gap || has_dropped_events(database, patterns, cursor.gap_sequence,
                                                         page.next_after_sequence);
   page.has_more = page.next_after_sequence < last_sequence;
   return page;
+}
+
+FeedCursor HistoryReader::advance_cursor(FeedCursor cursor, std::uint64_t sequence) const {
+  Database database = open_for_reading(database_file_);
+  return advance_feed_cursor(database, std::move(cursor), sequence);
 }
 
 std::vector<Gap> HistoryReader::read_gaps() const {

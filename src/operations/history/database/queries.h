@@ -7,6 +7,7 @@
 
 #include "core/time.h"
 #include "operations/history/database/entry.h"
+#include "operations/history/database/feed_cursor.h"
 
 namespace nimbara::history {
 
@@ -37,6 +38,7 @@ struct FeedQuery {
   bool omits_private_text = false;
   // The page ends with the entry at which the payloads, arguments and contents reach this size.
   std::size_t max_text_byte_count = std::size_t{8} << 20U;
+  std::optional<FeedCursor> after_cursor{};  // Instead of after_sequence.
 };
 
 struct FeedPage {
@@ -161,6 +163,9 @@ class HistoryReader {
   // Returns the cursor after which the feed has its latest `entry_count` entries.
   [[nodiscard]] std::uint64_t read_tail_cursor(std::uint64_t entry_count) const;
   [[nodiscard]] FeedPage read_feed(const FeedQuery& query) const;
+  // As advance_feed_cursor. With a page's cursor and next_after_sequence, it returns the next
+  // one's.
+  [[nodiscard]] FeedCursor advance_cursor(FeedCursor cursor, std::uint64_t sequence) const;
   [[nodiscard]] Scene read_scene(const SceneQuery& query) const;
   [[nodiscard]] std::vector<Gap> read_gaps() const;
   // Returns the nodes that have left without a drain, and have neither returned nor been replaced.

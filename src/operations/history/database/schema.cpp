@@ -258,6 +258,10 @@ Database open_for_writing(const std::filesystem::path& file) {
     if (has_return_from_stash(database)) fill_stash_tables(database, version_5_stashes);
     database.execute("PRAGMA user_version = 6; COMMIT");
   }
+  // See feed_cursor.h.
+  database.execute(
+      "CREATE INDEX IF NOT EXISTS entries_by_shard ON entries (shard); "
+      "CREATE INDEX IF NOT EXISTS entries_by_position ON entries (log_id, log_index)");
   return database;
 }
 

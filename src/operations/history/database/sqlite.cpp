@@ -79,6 +79,14 @@ bool Statement::is_null(int column) const {
   return sqlite3_column_type(handle_.get(), column) == SQLITE_NULL;
 }
 
+bool Statement::is_integer(int column) const {
+  return sqlite3_column_type(handle_.get(), column) == SQLITE_INTEGER;
+}
+
+bool Statement::is_blob(int column) const {
+  return sqlite3_column_type(handle_.get(), column) == SQLITE_BLOB;
+}
+
 int Statement::get_column_count() const { return sqlite3_column_count(handle_.get()); }
 
 std::int64_t Statement::read_integer(int column) const {

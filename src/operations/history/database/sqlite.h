@@ -69,6 +69,8 @@ class Statement {
   [[nodiscard]] double get_real(int column) const;
   [[nodiscard]] std::string get_bytes(int column) const;
   [[nodiscard]] bool is_null(int column) const;
+  [[nodiscard]] bool is_integer(int column) const;
+  [[nodiscard]] bool is_blob(int column) const;
   [[nodiscard]] int get_column_count() const;
 
  private:

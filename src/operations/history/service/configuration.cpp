@@ -108,6 +108,8 @@ WebhookOptions read_webhook(const toml::node& node, const fs::path& directory) {
   read_table(node, "webhooks", [&](std::string_view key, const toml::node& value) {
     if (key == "name") {
       webhook.name = read_string(value);
+      if (constexpr std::size_t max_byte_count = 256; webhook.name.size() > max_byte_count)
+        throw std::invalid_argument(fmt::format("expected at most {} bytes", max_byte_count));
     } else if (key == "url") {
       webhook.url = read_string(value);
       check_webhook_url(webhook.url);

@@ -203,7 +203,6 @@ void HistoryWriter::add_sequence_jump(JumpCause cause, std::optional<std::int64_
   begin_transaction();
   const std::uint64_t previous_sequence = last_sequence_++;
   skip_sequences(time_us.value_or(to_time_us(WallTime::clock::now())));
-  if (!time_us && sequence_limit_) skip_sequences(sequence_limit_->get_initial_limit());
   database_.prepare("INSERT INTO sequence_jumps VALUES (?,?,?)")
       .run(last_sequence_, previous_sequence, cause == JumpCause::gap);
 }
@@ -242,7 +241,6 @@ std::optional<Entry> HistoryWriter::take_opening_totals(const CityState& city) {
 
 void HistoryWriter::commit(const std::map<ShardId, ShardCursor>& cursors) {
   begin_transaction();
-  if (sequence_limit_) sequence_limit_->reserve_sequence(last_sequence_);
   budget_.extend_dropped_ranges(last_sequence_);
   database_.execute("DELETE FROM shards");
   Statement update = database_.prepare("INSERT INTO shards VALUES (?,?,?,?,?)");

@@ -10,7 +10,6 @@
 #include "operations/history/service/configuration.h"
 #include "operations/history/service/event_budget.h"
 #include "operations/history/service/history_eraser.h"
-#include "operations/history/service/sequence_limit.h"
 
 namespace nimbara::history {
 
@@ -53,7 +52,6 @@ class HistoryWriter {
   void skip_sequences(std::uint64_t sequence);
   // The same, for sequences that may belong to the entries of a gap, so a page with them has_gap.
   void skip_lost_sequences(std::uint64_t sequence);
-  void open_sequence_limit(const std::filesystem::path& file) { sequence_limit_.emplace(file); }
   // Later entries get sequences above all that a lost history of the city can have issued.
   // With the time of a record, every history of the log makes the same jump.
   void add_sequence_jump(JumpCause cause, std::optional<std::int64_t> time_us = std::nullopt);
@@ -105,7 +103,6 @@ class HistoryWriter {
   HistoryEraser eraser_{database_};
   std::int64_t movement_byte_count_;
   std::uint64_t last_sequence_;
-  std::optional<SequenceLimit> sequence_limit_;
   bool has_unchecked_totals_ =
       database_.query_integer("SELECT count(*) FROM unchecked_totals") != 0;
   bool is_in_transaction_ = false;

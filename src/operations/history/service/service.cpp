@@ -109,8 +109,6 @@ class HistoryService::Implementation final : public FollowerProcess {
                   StreamStart::first_entry) {
     std::filesystem::remove_all(get_provisional_directory(options_.directory));
     indexer_.enable_sequence_jumps();
-    if (!options_.sequence_limit_file.empty())
-      indexer_.get_writer().open_sequence_limit(options_.sequence_limit_file);
     const auto first_cursor = indexer_.get_writer().find_lost_webhook_cursor();
     const bool is_disk_new =
         webhook_starts_.is_file_new() &&
@@ -122,10 +120,8 @@ class HistoryService::Implementation final : public FollowerProcess {
           webhook.name,
           indexer_.get_writer().has_webhook(webhook.name) ? 0 : to_time_us(host_.get_wall_time()),
           is_disk_new);
-      const std::uint64_t sequence =
+      first_sequences_[webhook.name] =
           indexer_.get_writer().register_webhook(webhook.name, first_cursor);
-      saved_sequences_[webhook.name] = sequence;
-      webhooks_.emplace_back(webhook, reader_, sequence, webhook_starts_.get_start(webhook.name));
     }
     indexer_.get_writer().apply_erasures(history::read_erasure_list(options_.erasure_file));
     indexer_.commit();
@@ -304,7 +300,7 @@ class HistoryService::Implementation final : public FollowerProcess {
       has_changed |= webhook_starts_.lower_index(shard, indexer_.get_first_reader_index(shard));
       if (!has_changed) continue;
       for (WebhookSender& webhook : webhooks_)
-        webhook.set_start(webhook_starts_.get_start(webhook.get_status().name));
+        webhook.update_start(webhook_starts_.get_start(webhook.get_status().name));
     }
   }
 
@@ -314,18 +310,11 @@ class HistoryService::Implementation final : public FollowerProcess {
   }
 
   void commit() {
-    for (const WebhookSender& webhook : webhooks_) {
-      const WebhookStatus status = webhook.get_status();
-      if (std::exchange(saved_sequences_[status.name], status.delivered_sequence) !=
-          status.delivered_sequence) {
-        indexer_.get_writer().set_webhook_cursor(status.name, status.delivered_sequence);
-      }
-    }
     indexer_.commit();
     if (Indexer* provisional = find_provisional_indexer()) provisional->commit();
     last_commit_time_ = host_.get_time();
-    for (WebhookSender& webhook : webhooks_) webhook.notify_commit();
     const std::lock_guard lock(mutex_);
+    for (WebhookSender& webhook : webhooks_) webhook.notify_commit();
     erasure_progress_ = indexer_.get_writer().get_erasure_progress();
   }
 
@@ -357,6 +346,7 @@ class HistoryService::Implementation final : public FollowerProcess {
     Purge purge = *std::exchange(purge_, std::nullopt);
     follower_.set_paused(false);
     erase_characters(std::exchange(deferred_erasures_, {}));
+    if (!deferred_lines_.empty()) apply_listed_erasures(std::exchange(deferred_lines_, {}));
     try {
       purge.task.get();
       purge.result->set_value();
@@ -374,6 +364,40 @@ class HistoryService::Implementation final : public FollowerProcess {
         provisional->get_writer().erase_character(character.id);
     }
     commit();
+  }
+
+  void apply_listed_erasures(const ErasureList& list) {
+    if (purge_) return deferred_lines_.insert(list.begin(), list.end());
+    indexer_.get_writer().apply_erasures(list);
+    if (Indexer* provisional = find_provisional_indexer())
+      provisional->get_writer().apply_erasures(list);
+    commit();
+  }
+
+  // A webhook that is not running has no error.
+  [[nodiscard]] std::vector<WebhookStatus> list_webhook_statuses() {
+    const std::lock_guard lock(mutex_);
+    std::vector<WebhookStatus> statuses;
+    for (const WebhookOptions& webhook : options_.configuration.webhooks) {
+      const std::size_t index = statuses.size();
+      statuses.push_back(index < webhooks_.size() ? webhooks_[index].get_status()
+                                                  : WebhookStatus{webhook.name});
+    }
+    return statuses;
+  }
+
+  void start_webhooks(const std::map<std::string, std::string>& states) {
+    const std::lock_guard lock(mutex_);
+    for (const WebhookOptions& webhook : options_.configuration.webhooks) {
+      const WebhookStart& start = webhook_starts_.get_start(webhook.name);
+      const auto state = states.find(webhook.name);
+      webhooks_.emplace_back(
+          webhook, reader_,
+          state != states.end()
+              ? decode_webhook_state(state->second)
+              : WebhookState{reader_.advance_cursor({}, first_sequences_.at(webhook.name)), start});
+      webhooks_.back().update_start(start);
+    }
   }
 
   [[nodiscard]] HealthReport report_health() {
@@ -415,8 +439,7 @@ class HistoryService::Implementation final : public FollowerProcess {
     }
     report.add_metric("history_gaps_total", "Ranges of entries that were trimmed unread",
                       reader_.read_gaps().size());
-    for (const WebhookSender& webhook : webhooks_) {
-      const WebhookStatus status = webhook.get_status();
+    for (const WebhookStatus& status : list_webhook_statuses()) {
       report
           .add_metric("webhook_failing", "1 if the latest delivery failed",
                       !status.last_error.empty())
@@ -443,11 +466,13 @@ class HistoryService::Implementation final : public FollowerProcess {
   std::set<ShardId>
       registered_shards_;  // Their logs were sent the index of their latest checkpoint.
   WebhookStarts webhook_starts_{options_.webhook_start_file};
-  std::deque<WebhookSender> webhooks_;
-  std::map<std::string, std::uint64_t> saved_sequences_;  // By webhook.
+  std::deque<WebhookSender> webhooks_;  // Guarded by mutex_. Empty, or one for each configured one.
+  // By name, for a webhook without a state in the log: a new one, or one of an earlier release.
+  std::map<std::string, std::uint64_t> first_sequences_;
   std::optional<PurgeRequest> purge_request_;
   std::optional<Purge> purge_;
   ErasureList deferred_erasures_;  // Those that have begun during purge_.
+  ErasureList deferred_lines_;     // Likewise, those of add_listed_erasures.
   Instant last_commit_time_;
   Instant shutdown_time_ = Instant::max();
   bool is_finished_ = false;
@@ -485,9 +510,7 @@ std::vector<Entry> HistoryService::take_unrecorded_outcomes() const {
 ServiceStatus HistoryService::get_status() const {
   Implementation& service = *implementation_;
   ServiceStatus status;
-  for (const WebhookSender& webhook : service.webhooks_) {
-    status.webhooks.push_back(webhook.get_status());
-  }
+  status.webhooks = service.list_webhook_statuses();
   const std::lock_guard lock(service.mutex_);
   for (ShardId shard{}; to_number(shard) < service.follower_.get_shard_count();
        shard = get_successor(shard)) {
@@ -529,6 +552,37 @@ void HistoryService::start_erasures(const ErasureList& additions) const {
   });
   extend_erasure_list(service.options_.erasure_file, list);
   service.loop_.post([&service, list] { service.erase_characters(list); });
+}
+
+void HistoryService::add_listed_erasures(const ErasureList& additions) const {
+  Implementation& service = *implementation_;
+  extend_erasure_list(service.options_.erasure_file, additions);
+  service.loop_.post([&service, additions] { service.apply_listed_erasures(additions); });
+}
+
+// The loop's thread starts them, so that they follow the erasures that were posted before.
+void HistoryService::start_webhooks(const std::map<std::string, std::string>& states) const {
+  Implementation& service = *implementation_;
+  const auto task = std::make_shared<std::packaged_task<void()>>(
+      [&service, states] { service.start_webhooks(states); });
+  std::future<void> result = task->get_future();
+  service.loop_.post([task] { (*task)(); });
+  while (result.wait_for(commit_interval) != std::future_status::ready) check_running();
+  result.get();
+}
+
+void HistoryService::stop_webhooks() const {
+  std::deque<WebhookSender> webhooks;  // Their threads are joined after the unlock.
+  const std::lock_guard lock(implementation_->mutex_);
+  webhooks.swap(implementation_->webhooks_);
+}
+
+std::map<std::string, std::string> HistoryService::export_webhook_states() const {
+  const std::lock_guard lock(implementation_->mutex_);
+  std::map<std::string, std::string> states;
+  for (const WebhookSender& webhook : implementation_->webhooks_)
+    states[webhook.get_status().name] = encode_webhook_state(webhook.get_state());
+  return states;
 }
 
 ErasureList HistoryService::read_erasure_list() const {

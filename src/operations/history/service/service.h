@@ -24,9 +24,8 @@ struct ServiceOptions {
   std::string metrics_address;  // Empty: no health and metrics endpoints.
   // Extends the report of those endpoints. It runs on a thread of the service.
   std::function<void(HealthReport&)> extend_health_report;
-  std::filesystem::path erasure_file;         // See erasure_list.h.
-  std::filesystem::path webhook_start_file;   // See webhook_starts.h.
-  std::filesystem::path sequence_limit_file;  // See sequence_limit.h.
+  std::filesystem::path erasure_file;        // See erasure_list.h.
+  std::filesystem::path webhook_start_file;  // See webhook_starts.h.
 };
 
 struct ObjectState {
@@ -84,11 +83,20 @@ class HistoryService {
 
   // Saves the additions to the erasure list. The database loses their characters' data soon after.
   void start_erasures(const ErasureList& additions) const;
+  // The same for lines of another console, which erase only the characters that they match.
+  void add_listed_erasures(const ErasureList& additions) const;
   [[nodiscard]] ErasureList read_erasure_list() const;
   [[nodiscard]] ErasureProgress get_erasure_progress() const;
   // Rewrites the saved states and the database, which is stalled meanwhile. Call it once the city
   // has no personal data of `characters`. Calls must not overlap. Throws std::runtime_error.
   void purge_files(const std::set<ObjectId>& characters) const;
+
+  // No webhook is delivered before this call. `states` has results of export_webhook_states, of
+  // any console. Calls of these three must not overlap.
+  void start_webhooks(const std::map<std::string, std::string>& states) const;
+  void stop_webhooks() const;
+  // Returns the cursor and the start of each running webhook, by name.
+  [[nodiscard]] std::map<std::string, std::string> export_webhook_states() const;
 
   // Rethrows the error that has stopped the service, if any. The host should then exit.
   void check_running() const;

@@ -80,19 +80,35 @@ class BodyReducer {
 
 }  // namespace
 
-WebhookSender::WebhookSender(WebhookOptions options, HistoryReader reader,
-                             std::uint64_t delivered_sequence, WebhookStart start)
+std::string encode_webhook_state(const WebhookState& state) {
+  return format_json({{"cursor", format_feed_cursor(state.cursor)},
+                      {"time_us", state.start.time_us},
+                      {"indexes", state.start.indexes}});
+}
+
+WebhookState decode_webhook_state(const std::string& text) {
+  const nlohmann::json state = nlohmann::json::parse(text);
+  return {parse_feed_cursor(state.at("cursor").get<std::string>()),
+          {state.at("time_us"), state.at("indexes")}};
+}
+
+WebhookSender::WebhookSender(WebhookOptions options, HistoryReader reader, WebhookState state)
     : options_(std::move(options)),
       reader_(std::move(reader)),
-      status_{options_.name, delivered_sequence},
-      start_(std::move(start)) {
+      status_{options_.name, state.cursor.sequence},
+      state_(std::move(state)) {
   std::ignore = load_curl();  // Throws here instead of on the thread.
   thread_ = std::jthread([this](const std::stop_token& stop) { run_deliveries(stop); });
 }
 
-void WebhookSender::set_start(const WebhookStart& start) {
+void WebhookSender::update_start(const WebhookStart& start) {
   const std::lock_guard lock(mutex_);
-  start_ = start;
+  if (start.time_us == state_.start.time_us) state_.start = start;
+}
+
+WebhookState WebhookSender::get_state() const {
+  const std::lock_guard lock(mutex_);
+  return state_;
 }
 
 void WebhookSender::notify_commit() {
@@ -106,13 +122,15 @@ WebhookStatus WebhookSender::get_status() const {
   return status_;
 }
 
-FeedPage WebhookSender::read_page(std::uint64_t cursor, std::size_t limit) const {
-  FeedPage page = reader_.read_feed({cursor, options_.event_names, limit,
-                                     !options_.includes_private_text, max_batch_text_byte_count});
+FeedPage WebhookSender::read_page(const FeedCursor& cursor, std::size_t limit) const {
+  FeedPage page =
+      reader_.read_feed({0, options_.event_names, limit, !options_.includes_private_text,
+                         max_batch_text_byte_count, cursor});
   const std::lock_guard lock(mutex_);
   const bool ends_at_entry =
       !page.entries.empty() && page.entries.back().sequence == page.next_after_sequence;
-  std::erase_if(page.entries, [&](const Entry& entry) { return start_.follows_entry(entry); });
+  std::erase_if(page.entries,
+                [&](const Entry& entry) { return state_.start.follows_entry(entry); });
   // The events that were dropped between those entries precede the start too.
   if (ends_at_entry && page.entries.empty()) page.has_gap = page.has_log_gap;
   return page;
@@ -129,7 +147,7 @@ void WebhookSender::run_deliveries(const std::stop_token& stop) {
   while (condition_.wait(lock, stop, [&] { return has_unread_entries_; }) &&
          !stop.stop_requested()) {
     has_unread_entries_ = false;
-    const std::uint64_t cursor = status_.delivered_sequence;
+    FeedCursor cursor = state_.cursor;
     lock.unlock();
     Duration request_delay{};
     FeedPage page;
@@ -140,7 +158,9 @@ void WebhookSender::run_deliveries(const std::stop_token& stop) {
         request_delay = request_interval;
       }
       reducer.handle_delivery(page.next_after_sequence);
+      cursor = reader_.advance_cursor(std::move(cursor), page.next_after_sequence);
       lock.lock();
+      state_.cursor = std::move(cursor);
       status_ = {options_.name, page.next_after_sequence};
       has_unread_entries_ |= page.has_more;
       retry_delay = first_retry_delay;

@@ -18,21 +18,31 @@ struct WebhookStatus {
   std::string last_error;                // Empty unless the latest attempt failed.
 };
 
+// What another console needs to continue the deliveries.
+struct WebhookState {
+  FeedCursor cursor;  // Every selected entry that it has passed is acknowledged.
+  WebhookStart start;
+};
+
+[[nodiscard]] std::string encode_webhook_state(const WebhookState& state);
+[[nodiscard]] WebhookState decode_webhook_state(const std::string& text);
+
 // Has one request in flight, on a thread of its own, and repeats it until the status is 2xx. It
 // reduces a body that the receiver refuses for its size or content.
 class WebhookSender {
  public:
-  WebhookSender(WebhookOptions options, HistoryReader reader, std::uint64_t delivered_sequence,
-                WebhookStart start);
+  WebhookSender(WebhookOptions options, HistoryReader reader, WebhookState state);
 
-  // These are thread-safe. Call set_start before the commit of the entries that it concerns.
-  void set_start(const WebhookStart& start);
+  // These are thread-safe. Call update_start before the commit of the entries that it concerns. It
+  // ignores a start with another time, which is that of another console.
+  void update_start(const WebhookStart& start);
+  [[nodiscard]] WebhookState get_state() const;
   void notify_commit();
   [[nodiscard]] WebhookStatus get_status() const;
 
  private:
   // Returns the page after `cursor`, without the entries that precede the start.
-  [[nodiscard]] FeedPage read_page(std::uint64_t cursor, std::size_t limit) const;
+  [[nodiscard]] FeedPage read_page(const FeedCursor& cursor, std::size_t limit) const;
   void run_deliveries(const std::stop_token& stop);
 
   WebhookOptions options_;
@@ -40,7 +50,7 @@ class WebhookSender {
   mutable std::mutex mutex_;
   std::condition_variable_any condition_;
   WebhookStatus status_;
-  WebhookStart start_;
+  WebhookState state_;
   bool has_unread_entries_ = true;
   std::jthread thread_;
 };
