@@ -12,6 +12,7 @@
 #include "operations/backup/backup_file.h"
 #include "operations/console/members.h"
 #include "operations/console/operation_log.h"
+#include "operations/console/table_format.h"
 #include "operations/history/database/schema.h"
 #include "operations/history/database/unit_tracer.h"
 #include "operations/history/follower/city_snapshot.h"
@@ -317,6 +318,16 @@ TEST_P(OperationsFixtureTest, BackupRestoresTheRecordedStateAndHistory) {
     if (expected.has_lineage()) {
       EXPECT_EQ(actual.lineage().leader_term(), 1U);
       actual.mutable_lineage()->set_leader_term(expected.lineage().leader_term());
+    }
+    // The console's database becomes the table of shard 0.
+    if (shard == 0 && GetParam() >= "0.3.0") {
+      ConsoleTable table;
+      table.load_pages(actual);
+      history::Database database =
+          console::open_database(console::get_console_directory(restored.get_root()));
+      EXPECT_GT(database.query_integer("SELECT count(*) FROM operations"), 0);
+      EXPECT_THAT(console::list_different_keys(database, table), testing::IsEmpty());
+      actual.clear_console_pages();
     }
     // Earlier releases listed the messages by id.
     if (GetParam() < "0.4.0")

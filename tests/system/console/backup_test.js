@@ -71,7 +71,7 @@ await test("the console's database in a backup", (context) => runInCity({ initOp
   }));
 
   await context.test("a time between two payments", () => runInRestoredCity(directory, ["--at", cutTime], async (city) => {
-    assert.deepEqual(await listPaymentResults(city), ["OK", "OK", "ROLLED_BACK"]);
+    assert.deepEqual(await listPaymentResults(city), ["OK", "OK"]);
     assert.deepEqual(await pay(city, "order-2"), second);
     const repeated = await pay(city, "order-3");
     assert.notEqual(repeated.id, third.id);
@@ -99,12 +99,12 @@ await test("the console's database in a backup", (context) => runInCity({ initOp
     const mints = Array.from({ length: 10 }, () => original.runOperation("mint", { account: "carl", amount: 1, reason: "a test" }));
     try {
       await waitUntil("all are saved", async () => (await listResults(original)).length === 10);
-      // The sender saves this operation in a later poll, so it has sent the others by then.
+      // The sender saves this operation in a later poll, so it has sent the others by then, unless its pacer holds the last ones.
       mints.push(original.runOperation("revive", { account: "carl" }));
       await waitUntil("all are sent", async () => (await original.get("log")).body.operations[0].command === "revive");
       process.kill(server, "SIGSTOP");
       process.kill(node, "SIGCONT");
-      await waitUntil("all have applied", () => carl.privateState.balance === 510);
+      await waitUntil("the sent ones have applied", () => carl.privateState.balance > 500);
       assert.equal((await runCommand(["backup", original.directory, "-o", `${file}2`, "--no-history"])).exitCode, 0);
     } finally {
       for (const id of [node, server]) process.kill(id, "SIGCONT");
@@ -112,7 +112,9 @@ await test("the console's database in a backup", (context) => runInCity({ initOp
     await Promise.all(mints);
     await runInRestoredCity(`${file}2`, [], async (city) => {
       await waitUntil("none is pending", async () => !(await listResults(city)).includes("PENDING"));
-      assert.equal((await city.get("object", { object: "carl" })).body.balance, 510);
+      const results = await listResults(city);
+      assert.equal(results.length, 10);
+      assert.equal((await city.get("object", { object: "carl" })).body.balance, 500 + results.filter((result) => result !== "ROLLED_BACK").length);
     });
   });
 }));

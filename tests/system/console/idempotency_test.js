@@ -98,9 +98,8 @@ await test("idempotency keys", (context) => runInCity({ initOptions: ["--simulat
     fs.renameSync(copy, directory);
     await killProcess(city, "console");
     await waitForConsole(city);
-    assert.equal((await pay(7, "order-3")).result, "UNKNOWN");
-    assert.match((await city.post("invoke", makePayment(1), { key: "order-4", token: integration })).body.error, /older copy/);
-    await city.runOperation("acknowledge", { gap: (await city.get("status")).body.operation_gaps[0].id });
+    assert.deepEqual(await pay(7, "order-3"), await payment);
+    assert.deepEqual((await city.get("status")).body.operation_gaps, []);
     assert.equal(await readBalance(), expectedBalance);
   });
 }));

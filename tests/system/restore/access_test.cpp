@@ -17,8 +17,11 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::Not;
 
-class RestoredAccessTest : public RestoreTest {
+// The parameter is has_console_table.
+class RestoredAccessTest : public RestoreTest, public testing::WithParamInterface<bool> {
  protected:
+  RestoredAccessTest() { has_console_table = GetParam(); }
+
   std::string add_member(const std::string& name) {
     return members.add_member(name, StaffRole::administrator, {});
   }
@@ -65,7 +68,7 @@ class RestoredAccessTest : public RestoreTest {
   console::MemberTable members{get_path("console")};
 };
 
-TEST_F(RestoredAccessTest, MembershipsLoseTheBarriersOfTheFormerLogs) {
+TEST_P(RestoredAccessTest, MembershipsLoseTheBarriersOfTheFormerLogs) {
   initial_state.mutable_objects(1)->mutable_data()->set_controller_state(
       parse_text<proto::ControllerState>(
           "channels: 'police' membership_version { number: 1 barrier_indexes: [900, 900] }")
@@ -80,7 +83,7 @@ TEST_F(RestoredAccessTest, MembershipsLoseTheBarriersOfTheFormerLogs) {
       parse_text<proto::ControllerState>("channels: 'police'").SerializeAsString());
 }
 
-TEST_F(RestoredAccessTest, MemberNeedsANewToken) {
+TEST_P(RestoredAccessTest, MemberNeedsANewToken) {
   const std::string token = add_member("sam");
   write_full_file(1);
 
@@ -94,7 +97,7 @@ TEST_F(RestoredAccessTest, MemberNeedsANewToken) {
   EXPECT_THROW(std::ignore = restored.reissue_token("nobody"), std::invalid_argument);
 }
 
-TEST_F(RestoredAccessTest, KeepsARevocationBehindATruncatedFile) {
+TEST_P(RestoredAccessTest, KeepsARevocationBehindATruncatedFile) {
   add_member("alice");
   add_member("mallory");
   write_full_file(1);
@@ -108,7 +111,7 @@ TEST_F(RestoredAccessTest, KeepsARevocationBehindATruncatedFile) {
   EXPECT_THAT(list_restored_names(), ElementsAre("alice"));
 }
 
-TEST_F(RestoredAccessTest, ReadsTheMembersBeforeADamagedNewestFile) {
+TEST_P(RestoredAccessTest, ReadsTheMembersBeforeADamagedNewestFile) {
   add_member("alice");
   add_member("mallory");
   write_full_file(1);
@@ -122,7 +125,7 @@ TEST_F(RestoredAccessTest, ReadsTheMembersBeforeADamagedNewestFile) {
   EXPECT_THAT(list_restored_names(), ElementsAre("alice"));
 }
 
-TEST_F(RestoredAccessTest, IntegrationGetsTheIntersectionOfItsScopes) {
+TEST_P(RestoredAccessTest, IntegrationGetsTheIntersectionOfItsScopes) {
   std::ignore = members.add_member("shop", StaffRole::integration,
                                    {{"deliver", "ping"}, {"order.*"}, {"ban", "kick"}});
   write_full_file(1);
@@ -138,7 +141,7 @@ TEST_F(RestoredAccessTest, IntegrationGetsTheIntersectionOfItsScopes) {
   EXPECT_THAT(scope.endpoints, ElementsAre("kick"));
 }
 
-TEST_F(RestoredAccessTest, ClusterFromAnEarlierCutWithdrawsNothing) {
+TEST_P(RestoredAccessTest, ClusterFromAnEarlierCutWithdrawsNothing) {
   add_member("sam");
   set_access("is_allowlisted: true");
   write_full_file(1);
@@ -153,7 +156,7 @@ TEST_F(RestoredAccessTest, ClusterFromAnEarlierCutWithdrawsNothing) {
   EXPECT_THAT(list_restored_names(), ElementsAre("sam"));
 }
 
-TEST_F(RestoredAccessTest, KeepsABanFromBeforeTheFirstFileOfALaterCluster) {
+TEST_P(RestoredAccessTest, KeepsABanFromBeforeTheFirstFileOfALaterCluster) {
   write_full_file(1);
   write_increment(3);
   first_log_id = 20;
@@ -163,7 +166,7 @@ TEST_F(RestoredAccessTest, KeepsABanFromBeforeTheFirstFileOfALaterCluster) {
   EXPECT_THAT(restore_backup(format_time(2)), HasSubstr("Kept the later ban of account:ada"));
 }
 
-TEST_F(RestoredAccessTest, KeepsTheWithdrawalsWithinALaterCluster) {
+TEST_P(RestoredAccessTest, KeepsTheWithdrawalsWithinALaterCluster) {
   add_member("sam");
   set_access("is_allowlisted: true");
   write_full_file(1);
@@ -181,7 +184,7 @@ TEST_F(RestoredAccessTest, KeepsTheWithdrawalsWithinALaterCluster) {
   EXPECT_THAT(list_restored_names(), ElementsAre());
 }
 
-TEST_F(RestoredAccessTest, KeepsLoggedWithdrawalsFromBeforeTheFirstFileOfALaterCluster) {
+TEST_P(RestoredAccessTest, KeepsLoggedWithdrawalsFromBeforeTheFirstFileOfALaterCluster) {
   add_member("sam");
   std::ignore = members.add_member("shop", StaffRole::integration, {{"deliver", "ping"}, {}});
   switch_to_restored_cluster();
@@ -199,7 +202,7 @@ TEST_F(RestoredAccessTest, KeepsLoggedWithdrawalsFromBeforeTheFirstFileOfALaterC
   EXPECT_THAT(open_restored_members().list_members().at(0).scope.actions, ElementsAre("ping"));
 }
 
-TEST_F(RestoredAccessTest, IgnoresLoggedWithdrawalsThatALaterClusterHasReverted) {
+TEST_P(RestoredAccessTest, IgnoresLoggedWithdrawalsThatALaterClusterHasReverted) {
   add_member("sam");
   switch_to_restored_cluster();
   log_operation("revoke", "sam");
@@ -211,7 +214,7 @@ TEST_F(RestoredAccessTest, IgnoresLoggedWithdrawalsThatALaterClusterHasReverted)
   EXPECT_THAT(list_restored_names(), ElementsAre("sam"));
 }
 
-TEST_F(RestoredAccessTest, IgnoresLoggedWithdrawalsThatALaterClusterHasInherited) {
+TEST_P(RestoredAccessTest, IgnoresLoggedWithdrawalsThatALaterClusterHasInherited) {
   log_operation("revoke", "sam");
   log_allowlist_removal();
   add_member("sam");
@@ -226,7 +229,7 @@ TEST_F(RestoredAccessTest, IgnoresLoggedWithdrawalsThatALaterClusterHasInherited
 }
 
 // The staff log lacks a command that a client with a privileged token has sent.
-TEST_F(RestoredAccessTest, KeepsAnUnloggedRemovalBeforeTheFirstFileOfALaterCluster) {
+TEST_P(RestoredAccessTest, KeepsAnUnloggedRemovalBeforeTheFirstFileOfALaterCluster) {
   switch_to_restored_cluster();
   set_access("is_removed_from_allowlist: true");
   write_full_file(10);
@@ -235,7 +238,7 @@ TEST_F(RestoredAccessTest, KeepsAnUnloggedRemovalBeforeTheFirstFileOfALaterClust
 }
 
 // An account of release 0.3.0 lacks is_removed_from_allowlist.
-TEST_F(RestoredAccessTest, KeepsAnUnloggedRemovalOfAnEarlierReleaseAfterALoggedGrant) {
+TEST_P(RestoredAccessTest, KeepsAnUnloggedRemovalOfAnEarlierReleaseAfterALoggedGrant) {
   log_allowlist_command(/*is_enabled=*/true);
   switch_to_restored_cluster();
   set_access("");
@@ -244,7 +247,7 @@ TEST_F(RestoredAccessTest, KeepsAnUnloggedRemovalOfAnEarlierReleaseAfterALoggedG
   EXPECT_THAT(restore_backup(format_time(2)), HasSubstr("Kept the later removal of account:ada"));
 }
 
-TEST_F(RestoredAccessTest, GrantThatALaterClusterHasRolledBackImpliesNoRemoval) {
+TEST_P(RestoredAccessTest, GrantThatALaterClusterHasRolledBackImpliesNoRemoval) {
   log_allowlist_command(/*is_enabled=*/true);
   switch_to_restored_cluster();
   history::Database(console::get_database_file(get_path("console")),
@@ -284,14 +287,14 @@ class UnflaggedRemovalTest : public RestoredAccessTest {
   }
 };
 
-TEST_F(UnflaggedRemovalTest, KeepsARemovalThatOnlyTheLaterHistoryHas) {
+TEST_P(UnflaggedRemovalTest, KeepsARemovalThatOnlyTheLaterHistoryHas) {
   write_file_with_outcome(/*time_s=*/5, proto::RESULT_OK);
 
   EXPECT_THAT(restore_backup(format_time(2)), HasSubstr("Kept the later removal of account:ada"));
   EXPECT_FALSE(std::filesystem::exists(get_path("new/later_history")));
 }
 
-TEST_F(UnflaggedRemovalTest, IgnoresACommandBeforeTheCutAndARefusedOne) {
+TEST_P(UnflaggedRemovalTest, IgnoresACommandBeforeTheCutAndARefusedOne) {
   write_file_with_outcome(/*time_s=*/0, proto::RESULT_OK);
   write_file_with_outcome(/*time_s=*/5, proto::RESULT_WRONG_KIND);
 
@@ -299,7 +302,7 @@ TEST_F(UnflaggedRemovalTest, IgnoresACommandBeforeTheCutAndARefusedOne) {
 }
 
 // Expected to fail: without a history, the files equal those of a cluster from an earlier cut.
-TEST_F(UnflaggedRemovalTest, KnownDefectLosesAnUnloggedRemovalOfAnEarlierRelease) {
+TEST_P(UnflaggedRemovalTest, KnownDefectLosesAnUnloggedRemovalOfAnEarlierRelease) {
   write_full_file(10);
 
   const std::string output = restore_backup(format_time(2));
@@ -309,7 +312,7 @@ TEST_F(UnflaggedRemovalTest, KnownDefectLosesAnUnloggedRemovalOfAnEarlierRelease
                           "output");
 }
 
-TEST_F(RestoredAccessTest, IgnoresUnloggedRestrictionsThatALaterClusterHasInherited) {
+TEST_P(RestoredAccessTest, IgnoresUnloggedRestrictionsThatALaterClusterHasInherited) {
   switch_to_restored_cluster();
   set_access("is_removed_from_allowlist: true ban_expiry_wall_time_us: 7000000000000000");
   apply_restrictions({}, Authority(), /*cut_time_us=*/1, initial_state);
@@ -318,7 +321,7 @@ TEST_F(RestoredAccessTest, IgnoresUnloggedRestrictionsThatALaterClusterHasInheri
   EXPECT_THAT(restore_backup(format_time(2)), Not(HasSubstr("Kept the later")));
 }
 
-TEST_F(RestoredAccessTest, KeepsUnloggedRestrictionsThatWereInheritedFromALaterCut) {
+TEST_P(RestoredAccessTest, KeepsUnloggedRestrictionsThatWereInheritedFromALaterCut) {
   switch_to_restored_cluster();
   set_access("is_removed_from_allowlist: true ban_expiry_wall_time_us: 7000000000000000");
   apply_restrictions({}, Authority(), /*cut_time_us=*/6'000'000'000'000'000, initial_state);
@@ -330,7 +333,7 @@ TEST_F(RestoredAccessTest, KeepsUnloggedRestrictionsThatWereInheritedFromALaterC
   EXPECT_THAT(output, HasSubstr("Kept the later removal of account:ada"));
 }
 
-TEST_F(RestoredAccessTest, LaterBanCoversAFurtherCharacterAndItsPendingAccessCopy) {
+TEST_P(RestoredAccessTest, LaterBanCoversAFurtherCharacterAndItsPendingAccessCopy) {
   proto::Object& character = *initial_state.mutable_objects(1);
   character.mutable_data()->set_unique_key(make_account_key("ada", 2));
   const Authority directory(initial_state);
@@ -346,7 +349,7 @@ TEST_F(RestoredAccessTest, LaterBanCoversAFurtherCharacterAndItsPendingAccessCop
   EXPECT_THAT(copy.payload(), HasSubstr("spam"));
 }
 
-TEST_F(RestoredAccessTest, PendingUnbanOfAnEarlierReleaseLiftsNoLaterBan) {
+TEST_P(RestoredAccessTest, PendingUnbanOfAnEarlierReleaseLiftsNoLaterBan) {
   const std::uint64_t id = initial_state.objects(1).id();
   set_access("");
   initial_state.add_users(
@@ -371,7 +374,7 @@ TEST_F(RestoredAccessTest, PendingUnbanOfAnEarlierReleaseLiftsNoLaterBan) {
   EXPECT_EQ(table.at("account:ada").ban_expiry_wall_time_us(), 7);
 }
 
-TEST_F(RestoredAccessTest, LaterClusterWithdrawsOnlyTheNamesThatItHad) {
+TEST_P(RestoredAccessTest, LaterClusterWithdrawsOnlyTheNamesThatItHad) {
   const auto set_scope = [&](const std::vector<std::string>& actions) {
     members.set_scope("shop", {actions, {}});
     console::OperationLog(get_path("console"))
@@ -395,6 +398,9 @@ TEST_F(RestoredAccessTest, LaterClusterWithdrawsOnlyTheNamesThatItHad) {
   EXPECT_THAT(open_restored_members().list_members().at(0).scope.actions,
               ElementsAre("mint", "ping"));
 }
+
+INSTANTIATE_TEST_SUITE_P(Formats, RestoredAccessTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Formats, UnflaggedRemovalTest, testing::Values(false));
 
 }  // namespace
 }  // namespace nimbara::backup

@@ -1,4 +1,4 @@
-// The console's database is lost or damaged while a continuous backup runs.
+// The console's database is lost or damaged while a continuous backup of release 0.6.0 runs.
 #include "operations/backup/backup_pruning.h"
 #include "operations/console/database.h"
 #include "tests/system/restore/restore_fixture.h"
@@ -57,7 +57,7 @@ TEST_F(LostConsoleTest, DamagedDatabaseDoesNotReplaceTheLastCopy) {
   EXPECT_THAT(list_restored_names(), ElementsAre("ada", "sam"));
 }
 
-TEST_F(LostConsoleTest, RestoreFromReplicasOmitsADamagedDatabase) {
+TEST_F(LostConsoleTest, RestoreFromReplicasReplacesADamagedDatabaseWithTheTable) {
   restore_backup();
   damage_page(1);
   std::filesystem::remove_all(get_path("new/console"));
@@ -67,7 +67,10 @@ TEST_F(LostConsoleTest, RestoreFromReplicasOmitsADamagedDatabase) {
       commands.run_nimbara({"restore", "--from-replicas", get_path("new"), get_path("repaired")});
 
   EXPECT_EQ(result.exit_code, 0) << result.output;
-  EXPECT_THAT(result.output, testing::HasSubstr("no staff members"));
+  EXPECT_THAT(result.output, testing::HasSubstr("idempotency keys of any records that shard 0"));
+  EXPECT_THAT(console::MemberTable(get_path("repaired/console")).list_members(),
+              ElementsAre(testing::Field(&console::Member::name, "ada"),
+                          testing::Field(&console::Member::name, "sam")));
 }
 
 TEST_F(LostConsoleTest, RestoreWarnsIfOnlyTheLastIncrementsLackTheDatabase) {

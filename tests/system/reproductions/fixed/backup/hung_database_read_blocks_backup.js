@@ -1,13 +1,11 @@
-// While reads of console.sqlite hang, a continuous backup writes no file. With --history, those of the history's
-// database hang. --control omits the stall.
-// Variants: --history
+// While reads of the history's database hang, a continuous backup writes no file. --control omits the stall.
 import { defineContinuousBackup, startBackup } from "../../harness/backup.js";
 import { hasStalledCall, prepareReadStalls, startStall } from "../../harness/disk_faults.js";
-import { Cluster, IS_CONTROL, expectEqual, hasOption, pollCondition, runCommand, waitUntil } from "../../harness/index.js";
+import { Cluster, IS_CONTROL, expectEqual, pollCondition, runCommand, waitUntil } from "../../harness/index.js";
 
 const cluster = await Cluster.start({ hasConsole: true });
 const backupDirectory = defineContinuousBackup(cluster);
-prepareReadStalls(cluster, ["backup"], hasOption("--history") ? "history/" : "console/");
+prepareReadStalls(cluster, ["backup"], "history/");
 await startBackup(cluster);
 if (!IS_CONTROL) {
   startStall(cluster, "backup");

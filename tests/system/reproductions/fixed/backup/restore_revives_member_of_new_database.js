@@ -1,8 +1,8 @@
-// A restored city loses console/. The operator adds a member to the new database again, and later revokes it.
+// A restored city loses console/. The operator later revokes a member that the new database has from the log.
 // `restore --at` a time before the loss has that member. In --control the city is not a restored one.
 import fs from "node:fs";
 import { waitForFullFile } from "../../harness/backup.js";
-import { Cluster, IS_CONTROL, expectEqual, requireCommand, sleep } from "../../harness/index.js";
+import { Cluster, IS_CONTROL, expectEqual, requireCommand, sleep, waitUntil } from "../../harness/index.js";
 
 const cluster = await Cluster.start({ hasConsole: true });
 const processNames = [...cluster.commandLines.keys()];
@@ -16,8 +16,7 @@ if (!IS_CONTROL) {
   cluster.startProcesses(processNames);
   await cluster.waitForConsole();
 }
-const addMember = () => requireCommand("staff", "add", "samuel", cluster.directory, "--role", "administrator");
-await addMember();
+await requireCommand("staff", "add", "samuel", cluster.directory, "--role", "administrator");
 cluster.commandLines.set("backup", ["backup", cluster.directory, "-o", `${outputDirectory}/files`, "--continuous", "--interval", "0.5s"]);
 cluster.startProcesses("backup");
 await waitForFullFile(cluster);
@@ -28,9 +27,7 @@ await cluster.stopProcesses("console");
 fs.rmSync(`${cluster.directory}/console`, { recursive: true });
 cluster.startProcesses("console");
 await cluster.waitForConsole();
-await sleep(2000);
-await addMember();
-await sleep(2000);
+await waitUntil("the console is the primary", async () => (await cluster.requireApi("status")).console.role === "primary");
 await requireCommand("staff", "revoke", "samuel", cluster.directory);
 await sleep(2000);
 await cluster.stopProcesses("backup", "SIGTERM");

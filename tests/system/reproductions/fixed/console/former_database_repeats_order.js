@@ -1,9 +1,9 @@
 // console.sqlite is lost, the console starts a new one, and an order is applied. Then the operator puts a copy of the lost
-// database back. The console looks for other databases only until its own first action, so it reports no problem, and the
+// database back. The console reports no problem, and the
 // repeated order mints again. --control takes the copy from the new database, before the order.
 import assert from "node:assert/strict";
 import fs from "node:fs";
-import { Cluster, IS_CONTROL, expectEqual, requireCommand, waitUntil } from "../../harness/index.js";
+import { Cluster, IS_CONTROL, expectEqual, waitUntil } from "../../harness/index.js";
 
 const cluster = await Cluster.start({ hasConsole: true });
 const client = await cluster.connectClient("ada");
@@ -11,9 +11,9 @@ const paths = ["", "-wal", "-shm"].map((suffix) => `${cluster.directory}/console
 const removeDatabase = () => paths.forEach((path) => fs.rmSync(path, { force: true }));
 const readDatabase = () => paths.filter(fs.existsSync).map((path) => [path, fs.readFileSync(path)]);
 async function sendOrder(key) {
-  await waitUntil("the order has its result, or is refused for a gap", async () => {
-    const { status, body } = await cluster.callApi("mint", { account: "ada", amount: 100, reason: key }, { "Idempotency-Key": key });
-    return [200, 409].includes(status) || /acknowledge/.test(body.error);
+  await waitUntil("the order has its result", async () => {
+    const { status } = await cluster.callApi("mint", { account: "ada", amount: 100, reason: key }, { "Idempotency-Key": key });
+    return status === 200;
   });
   await cluster.waitForHistory(client);
   return client.privateState.balance;
@@ -24,8 +24,6 @@ await cluster.restartConsole(() => {
   copy = readDatabase();
   removeDatabase();
 });
-const gapId = await waitUntil("the console reports the gap", async () => JSON.stringify((await cluster.requireApi("status")).problems).match(/acknowledge (\d+)/)?.[1]);
-await requireCommand("staff", "acknowledge", gapId, cluster.directory);
 if (IS_CONTROL) await cluster.restartConsole(() => (copy = readDatabase()));
 assert.equal(await sendOrder("order-2"), 700);
 await cluster.restartConsole(() => {

@@ -7,9 +7,9 @@ import { Cluster, IS_CONTROL, expectEqual, waitUntil } from "../../harness/index
 const cluster = await Cluster.start({ hasConsole: true });
 const client = await cluster.connectClient("ada");
 async function sendOrder() {
-  await waitUntil("the order has its result, or is refused for a gap", async () => {
-    const { status, body } = await cluster.callApi("mint", { account: "ada", amount: 100, reason: "Order 1" }, { "Idempotency-Key": "order-1" });
-    return [200, 409].includes(status) || /older copy|acknowledge/.test(body.error);
+  await waitUntil("the order has its result", async () => {
+    const { status } = await cluster.callApi("mint", { account: "ada", amount: 100, reason: "Order 1" }, { "Idempotency-Key": "order-1" });
+    return status === 200;
   });
   await cluster.waitForHistory(client);
   return client.privateState.balance;

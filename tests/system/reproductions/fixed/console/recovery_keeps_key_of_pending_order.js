@@ -1,4 +1,4 @@
-// A forced recovery loses a confirmed order, and a second order gets status 202 during the outage. The second one never
+// A forced recovery loses a confirmed order, and a second order gets status 500 during the outage. The second one never
 // runs, and each repetition gets UNKNOWN, although the console has rolled the first one back. --control loses no record.
 import assert from "node:assert/strict";
 import fs from "node:fs";
@@ -18,7 +18,7 @@ await forceRecovery(cluster, 0, IS_CONTROL, async () => {
   assert.equal(await awaitOrder("order-1"), "OK");
   await sleep(1000);
   await cluster.stopProcesses(cluster.listReplicaNames(0).filter((name) => cluster.isRunning(name)));
-  assert.equal((await sendOrder("order-2")).status, 202);
+  assert.equal((await sendOrder("order-2")).status, 500);
   await cluster.stopProcesses("console", "SIGTERM");
   cluster.startProcesses("replica-0"); // forceRecovery stops at least one replica.
 });

@@ -4,6 +4,7 @@ import { Cluster, IS_CONTROL, expectEqual, pollCondition } from "../../harness/i
 
 const cluster = await Cluster.start({ hasConsole: true, configureProcesses: (cluster) => prepareSyncStalls(cluster, ["console"], "console") });
 await cluster.connectClient("ada");
+await cluster.requireApi("announce", { text: "The console logs in" });
 if (!IS_CONTROL) startStall(cluster, "console");
 let status;
 cluster.callApi("mint", { account: "ada", amount: 100, reason: "Order 1" }).then((response) => (status = response.status), console.log);

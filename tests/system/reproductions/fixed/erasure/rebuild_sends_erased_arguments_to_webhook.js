@@ -1,12 +1,12 @@
 // A shop's `invoke` names Ada in its arguments, with her e-mail address. After her erasure the history is rebuilt, which sends the
-// entry to the webhook again, with the address. In --control the event's payload also names Ada.
+// unacknowledged entry to the webhook again, with the address. In --control the event's payload also names Ada.
 // Variants: --target
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import { IS_CONTROL, expectEqual, hasOption, waitUntil } from "../../harness/index.js";
 import { startWebhookCluster } from "../../harness/webhooks.js";
 
-const { cluster, requests } = await startWebhookCluster('secret_file = "secret"\nincludes_private_text = true', (_, response) => response.end(),
+const { cluster, requests } = await startWebhookCluster('secret_file = "secret"\nincludes_private_text = true', (_, response) => response.writeHead(503).end(),
   `nimbara.define_action("deliver_order", function(_, order)
   nimbara.emit_event("notice", {email = order.email, buyer = ${IS_CONTROL} and order.buyer or nil})
 end, {is_privileged = true, allows_remote_target = true})`);
