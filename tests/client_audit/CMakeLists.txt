@@ -14,3 +14,9 @@ add_test(NAME ClientAuditTest.FeaturesAreSafeUnderFaultsAndARestore
          WORKING_DIRECTORY ${CMAKE_SOURCE_DIR})
 set_tests_properties(ClientAuditTest.FeaturesAreSafeUnderFaultsAndARestore PROPERTIES LABELS "client_audit;timing"
                      TIMEOUT 900 PROCESSORS 2 COST 45 ENVIRONMENT NIMBARA_EXECUTABLE=$<TARGET_FILE:nimbara>)
+
+add_test(NAME ClientAuditTest.ConsoleTakeoverLosesAndRepeatsNothing
+         COMMAND node tests/system/reproductions/run.js tests/client_audit/consoles/main.js
+         WORKING_DIRECTORY ${CMAKE_SOURCE_DIR})
+set_tests_properties(ClientAuditTest.ConsoleTakeoverLosesAndRepeatsNothing PROPERTIES LABELS client_audit
+                     TIMEOUT 900 PROCESSORS 2 COST 80 ENVIRONMENT NIMBARA_EXECUTABLE=$<TARGET_FILE:nimbara>)
