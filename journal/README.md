@@ -131,6 +131,7 @@ The [manual](../docs) describes the present.
 - [The play page in 3D](play-page-3d.md)
 - [The game page in a deployed city](client-files.md)
 - [Extrapolation and corrections](extrapolation.md)
+- [Voice](voice.md)
 
 ## Game rules, worlds and scripts
 

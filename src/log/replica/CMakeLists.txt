@@ -2,4 +2,4 @@ nimbara_add_library(log_replica nimbara_authority_apply nimbara_coordinator nimb
   nimbara_log_client nimbara_log_control nimbara_log_directory nimbara_log_districts
   nimbara_log_export nimbara_log_failover nimbara_log_feed nimbara_log_peers nimbara_log_pipeline
   nimbara_log_queries nimbara_log_recovery nimbara_log_relay nimbara_log_stage
-  nimbara_log_store nimbara_protocol nimbara_raft nimbara_storage)
+  nimbara_log_store nimbara_log_voice nimbara_protocol nimbara_raft nimbara_storage)

@@ -99,6 +99,10 @@ void LeaderService::handle_gateway_report(const Request& request) {
                           environment_.get_time());
 }
 
+void LeaderService::handle_roster_request(const Request& request) {
+  roster_.handle_request(request.connection, request.message.roster_request());
+}
+
 void LeaderService::handle_stage_report(const Request& request) {
   stage_timers_.add_report(request.message.stage_report());
 }
@@ -143,6 +147,7 @@ void LeaderService::handle_disconnect(ConnectionId connection) {
   sessions_.handle_disconnect(connection);
   districts_.handle_disconnect(connection);
   accounts_.handle_disconnect(connection);
+  roster_.handle_disconnect(connection);
   later_heartbeats_.erase(connection);
 }
 
@@ -171,8 +176,8 @@ Instant LeaderService::poll(Instant now) {
     proposer_.propose(std::move(*record));
   }
   return std::min({delivery_deadline, coordinator_.get_next_poll_time(), districts_.poll(now),
-                   accounts_.poll(now), gateways_.poll(now), edits_.poll(now),
-                   proposer_.poll(now)});
+                   accounts_.poll(now), gateways_.poll(now), edits_.poll(now), proposer_.poll(now),
+                   roster_.poll(now)});
 }
 
 void LeaderService::end_leadership() {

@@ -13,6 +13,7 @@
 #include "log/pipeline/input_router.h"
 #include "log/replica/district_service.h"
 #include "log/replica/shard_service.h"
+#include "log/voice/roster_service.h"
 #include "protocol/codec/stage_timers.h"
 
 namespace nimbara::shard {
@@ -33,6 +34,7 @@ class LeaderService {
   void handle_erasure_request(const Request& request);
   void handle_gateway_report(const Request& request);
   void handle_stage_report(const Request& request);
+  void handle_roster_request(const Request& request);
   void handle_proposal(const Request& request);
   void handle_row_request(const Request& request);
   void handle_grant_receipt(const Request& request);
@@ -57,6 +59,7 @@ class LeaderService {
   [[nodiscard]] const TargetLocator& get_locator() const { return districts_.get_locator(); }
   [[nodiscard]] const SlotAllocator& get_slots() const { return districts_.get_slots(); }
   [[nodiscard]] const GatewayRegistry& get_gateways() const { return gateways_; }
+  [[nodiscard]] const RosterService& get_roster() const { return roster_; }
   [[nodiscard]] const GrowthMonitor& get_growth_monitor() const { return growth_; }
   [[nodiscard]] const proto::Quarantine& get_quarantine() const {
     return sessions_.get_quarantine();
@@ -88,6 +91,7 @@ class LeaderService {
   GrowthMonitor growth_;
   GatewayLagMonitor lag_monitor_;
   GatewayRegistry gateways_{authority_, peers_, environment_.get_time()};
+  RosterService roster_{environment_, authority_, peers_};
   StageTimers stage_timers_;
   ProfileTable profiles_{authority_};
   RecordSubscribers subscribers_;

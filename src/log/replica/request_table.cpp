@@ -26,6 +26,7 @@ constexpr RoleSet replicas = make_role_set(Role::replica);
 constexpr RoleSet nodes = make_role_set(Role::simulation);
 constexpr RoleSet gateways = make_role_set(Role::gateway);
 constexpr RoleSet administrators = make_role_set(Role::administrator);
+constexpr RoleSet voice_servers = make_role_set(Role::voice);
 constexpr RoleSet readers = nodes | gateways | administrators;
 
 using ReplicaHandler = void (ReplicaHandlers::*)(const Request&);
@@ -56,6 +57,7 @@ constexpr RequestType request_types[]{
     {kAccountRequest, gateways, &LeaderService::handle_account_request, Admission::as_proposal},
     {kGatewayReport, gateways, &LeaderService::handle_gateway_report},
     {kStageReport, gateways, &LeaderService::handle_stage_report},
+    {kRosterRequest, voice_servers, &LeaderService::handle_roster_request},
     {kProposal, administrators, &LeaderService::handle_proposal, Admission::as_proposal},
     {kErasureRequest, administrators, &LeaderService::handle_erasure_request,
      Admission::as_proposal},
@@ -72,7 +74,7 @@ constexpr RequestType request_types[]{
     {kEventBarrierRequest, nodes, &DistrictService::handle_event_barrier_request},
     {kKeyRequest, readers, &DistrictService::handle_key_request, Admission::as_proposal},
 
-    {kHello, replicas | readers, &ReplicaHandlers::handle_hello},
+    {kHello, replicas | readers | voice_servers, &ReplicaHandlers::handle_hello},
     {kSubscribe, readers, &ReplicaHandlers::handle_subscribe},
     {kLocateRequest, readers, &ReplicaHandlers::handle_locate_request},
     {kFeedReceipt, gateways, {}},  // It only counts as contact.

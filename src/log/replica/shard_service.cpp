@@ -436,6 +436,7 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
                                 1ms);
       leader_->get_locator().add_waits(status);
       leader_->get_slots().describe_slots(status);
+      leader_->get_roster().describe_servers(status);
       leader_->get_districts().get_index_filler().describe_pending_indexes(status);
       if (request.includes_handler_profiles()) leader_->get_profiles().describe_nodes(status);
     }

@@ -39,7 +39,7 @@ std::vector<Target> list_targets() {
   for (const auto list_group :
        {list_client_protocol_targets, list_game_targets, list_level_targets, list_login_targets,
         list_operator_targets, list_raft_targets, list_shard_targets, list_storage_targets,
-        list_text_targets, list_websocket_targets}) {
+        list_text_targets, list_voice_targets, list_websocket_targets}) {
     std::ranges::move(list_group(), std::back_inserter(targets));
   }
   return targets;

@@ -46,6 +46,7 @@ struct Target {
 [[nodiscard]] std::vector<Target> list_shard_targets();
 [[nodiscard]] std::vector<Target> list_storage_targets();
 [[nodiscard]] std::vector<Target> list_text_targets();
+[[nodiscard]] std::vector<Target> list_voice_targets();
 [[nodiscard]] std::vector<Target> list_websocket_targets();
 
 }  // namespace nimbara::fuzz

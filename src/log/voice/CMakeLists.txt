@@ -1,0 +1,2 @@
+nimbara_add_library(log_voice nimbara_authority_apply nimbara_core nimbara_log_peers nimbara_protocol
+  nimbara_voice_format)

@@ -1,0 +1,1 @@
+nimbara_add_library_group(voice)

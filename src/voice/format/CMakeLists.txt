@@ -1,0 +1,1 @@
+nimbara_add_library(voice_format nimbara_assets nimbara_core nimbara_protocol)

@@ -1,0 +1,1 @@
+nimbara_add_library(voice_server nimbara_core nimbara_log_client nimbara_protocol nimbara_voice_format)

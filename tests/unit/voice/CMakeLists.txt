@@ -1,0 +1,1 @@
+nimbara_add_tests(voice nimbara_voice nimbara_test_support)
