@@ -53,6 +53,7 @@
 ---@field is_frozen boolean A frozen object stops its group, and a frozen character can't act. Writable.
 ---@field health integer Of a character or an NPC.
 ---@field max_health integer Of a character or an NPC.
+---@field is_muted boolean Of a character whose voice a script or staff have muted.
 ---@field channels string[] The channels that a character is a member of.
 ---@field zones string[] The zones with a handler that a character is in.
 
@@ -537,6 +538,17 @@ function nimbara.change_health(character, amount, cause) end
 ---@param channel string
 ---@param is_member boolean
 function nimbara.set_channel_membership(character, channel, is_member) end
+
+---@class VoiceOptions
+---@field is_muted? boolean It does not end a mute by staff.
+---@field whisper_range? number In meters, up to 200; initially 3. With 0, nobody nearby hears it.
+---@field talk_range? number Initially 15.
+---@field shout_range? number Initially 40.
+
+---Changes the given voice settings of a character. They are saved, and outlast a logout.
+---@param character Object
+---@param options VoiceOptions
+function nimbara.set_voice(character, options) end
 
 ---Logs a character out, after this transaction. Like the next two, it sends a staff command.
 ---@param character Object

@@ -10,13 +10,14 @@ import { createNamedReturnButton } from "./return_dialog.js";
 const pageEntryCount = 50;
 const refreshIntervalMs = 1000;
 
-function createPlayerButtons({ id, account, character: number = 1, characters, is_online, is_frozen, is_allowlisted, ban }) {
+function createPlayerButtons({ id, account, character: number = 1, characters, is_online, is_frozen, is_muted, is_allowlisted, ban }) {
   const character = characters.length > 1 ? number : null;
   const subject = getObjectName({ account, character });
   const create = (label, endpoint, fixed) => createOperationButton(label, endpoint, { subject, fixed: { account, character, ...fixed } });
   const createForUser = (label, endpoint, fixed) => createOperationButton(label, endpoint, { subject: account, fixed: { account, ...fixed } });
   return [
     create(is_frozen ? "Unfreeze" : "Freeze", "freeze", { enabled: !is_frozen }),
+    create(is_muted ? "Unmute" : "Mute", "mute", { enabled: !is_muted }),
     create("Revive", "revive"),
     createForUser(is_allowlisted ? "Remove from allowlist" : "Allowlist", "allowlist", { enabled: !is_allowlisted }),
     create("Channel…", "membership"),

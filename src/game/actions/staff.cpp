@@ -8,6 +8,7 @@
 #include "game/actions/login.h"
 #include "game/actions/privileged_actions.h"
 #include "game/actions/users.h"
+#include "game/actions/voice.h"
 #include "game/items/returned_goods.h"
 #include "game/transaction/events.h"
 #include "game/transaction/objects.h"
@@ -26,6 +27,7 @@ using Staff = proto::MessagePayload::Staff;
 // Returns nothing for a command without a boolean argument.
 std::optional<bool> find_enabled_flag(const Command& command) {
   if (command.has_freeze()) return command.freeze().is_enabled();
+  if (command.has_mute()) return command.mute().is_enabled();
   if (command.has_allowlist()) return command.allowlist().is_enabled();
   if (command.has_set_membership()) return command.set_membership().is_member();
   return std::nullopt;
@@ -186,6 +188,10 @@ void apply_to_character(Transaction& transaction, const Command& command) {
       return kick_character(transaction, command);
     case Command::kFreeze:
       return set_frozen(transaction, command.freeze().is_enabled());
+    case Command::kMute:
+      return change_voice_settings(transaction, character.id, [&](proto::VoiceSettings& settings) {
+        settings.set_is_muted_by_staff(command.mute().is_enabled());
+      });
     case Command::kTeleport:
       return teleport(transaction, character, from_proto(command.teleport()));
     case Command::kMint:

@@ -220,6 +220,12 @@ proto::Action build_freeze(Backend& backend, const ApiRequest& request) {
   return action;
 }
 
+proto::Action build_mute(Backend& backend, const ApiRequest& request) {
+  proto::Action action = make_character_command(backend, request);
+  action.mutable_staff()->mutable_mute()->set_is_enabled(request.arguments["enabled"]);
+  return action;
+}
+
 proto::Action build_revive(Backend& backend, const ApiRequest& request) {
   proto::Action action = make_character_command(backend, request);
   action.mutable_staff()->mutable_revive();
@@ -398,6 +404,8 @@ std::vector<Endpoint> list_action_endpoints() {
   add("allowlist", moderator, build_allowlist, "Admit an account, also before its first login",
       {account, enabled, optional_reason});
   add("freeze", moderator, build_freeze, "Stop a player from moving and acting",
+      {account, character, enabled, optional_reason});
+  add("mute", moderator, build_mute, "Stop a player from being heard",
       {account, character, enabled, optional_reason});
   add("revive", moderator, build_revive, "Restore a player's health",
       {account, character, optional_reason});

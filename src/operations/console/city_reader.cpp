@@ -83,6 +83,7 @@ json describe_character(const proto::Object& character) {
   json description{{"is_online", character.layers() != 0},
                    {"health", game::get_health(state)},
                    {"is_frozen", state.is_frozen()},
+                   {"is_muted", controller.voice().is_muted_by_staff()},
                    {"is_allowlisted", access.is_allowlisted()},
                    {"channels", controller.channels()}};
   if (access.ban_expiry_wall_time_us() > history::to_time_us(WallTime::clock::now())) {

@@ -5,8 +5,10 @@
 #include "game/actions/coupling.h"
 #include "game/actions/health.h"
 #include "game/actions/privileged_actions.h"
+#include "game/actions/voice.h"
 #include "game/transaction/objects.h"
 #include "protocol/codec/conversions.h"
+#include "protocol/codec/voice_limits.h"
 #include "script/bindings/api.h"
 #include "script/bindings/failures.h"
 
@@ -152,6 +154,33 @@ int set_channel_membership(lua_State* state, Invocation& invocation) {
   return 0;
 }
 
+int set_voice(lua_State* state, Invocation& invocation) {
+  const ObjectId character = read_character(invocation, 1);
+  luaL_checktype(state, 2, LUA_TTABLE);
+  const int options =
+      push_options(state, 2, {"is_muted", "whisper_range", "talk_range", "shout_range"});
+  if (!lua_isnil(state, options) && !lua_isboolean(state, options))
+    raise_error(state, "`is_muted` must be a boolean");
+  const auto read_range = [&](int index, const char* name) {
+    return static_cast<std::uint32_t>(
+        std::lround(read_number(state, index, name, 0, max_voice_range_mm / 1e3) * 1e3));
+  };
+  proto::VoiceSettings ranges;
+  if (!lua_isnil(state, options + 1))
+    ranges.set_whisper_range_mm(read_range(options + 1, "whisper_range"));
+  if (!lua_isnil(state, options + 2))
+    ranges.set_talk_range_mm(read_range(options + 2, "talk_range"));
+  if (!lua_isnil(state, options + 3))
+    ranges.set_shout_range_mm(read_range(options + 3, "shout_range"));
+  game::change_voice_settings(invocation.get_transaction(), character,
+                              [&](proto::VoiceSettings& settings) {
+                                settings.MergeFrom(ranges);
+                                if (!lua_isnil(state, options))
+                                  settings.set_is_muted(lua_toboolean(state, options) != 0);
+                              });
+  return 0;
+}
+
 // Returns the status of the call of the function at index 1. A limit or a rerun passes through.
 int call_first_argument(lua_State* state) {
   luaL_checkany(state, 1);
@@ -183,6 +212,7 @@ void open_object_functions(lua_State* state) {
       {"uncouple", bind<uncouple>},
       {"change_health", bind<change_health>},
       {"set_channel_membership", bind<set_channel_membership>},
+      {"set_voice", bind<set_voice>},
       {},
   };
   luaL_setfuncs(state, functions, 0);

@@ -103,6 +103,9 @@ bool push_property(lua_State* state, const ObjectStore& store, const Object& obj
     lua_pushboolean(state, game::is_deleted(game::get_controller_state(*object.data).user()));
   } else if (name == "is_online") {
     lua_pushboolean(state, is_character && object.layers != 0);
+  } else if (name == "is_muted") {
+    const proto::VoiceSettings settings = game::get_controller_state(*object.data).voice();
+    lua_pushboolean(state, settings.is_muted() || settings.is_muted_by_staff());
   } else if (name == "channels") {
     push_strings(state, game::get_controller_state(*object.data).channels());
   } else if (name == "zones") {

@@ -10,7 +10,7 @@ import { EXECUTABLE } from "../typescript/local_city.js";
 import { ROLES, runCommand, runInCity, waitUntil } from "./console_city.js";
 
 const VIEWER = ["characters", "events", "history", "level", "log", "object", "players", "scene", "search", "session", "snapshot", "status", "summaries", "trace", "world"];
-const MODERATOR = [...VIEWER, "allowlist", "announce", "ban", "freeze", "kick", "membership", "return", "revive", "spectate", "teleport", "unban", "undelete"];
+const MODERATOR = [...VIEWER, "allowlist", "announce", "ban", "freeze", "kick", "membership", "mute", "return", "revive", "spectate", "teleport", "unban", "undelete"];
 const EXPECTED_ENDPOINTS = {
   integration: ["events", "invoke", "session"],
   viewer: VIEWER,

@@ -99,6 +99,20 @@ TEST_F(ApiTest, BindsTheBuiltInRules) {
   EXPECT_EQ(record_.events().rbegin()->area().radius(), to_quanta(50));
 }
 
+TEST_F(ApiTest, ChangesOnlyTheGivenVoiceSettings) {
+  EXPECT_EQ(describe_run(R"(
+    nimbara.set_voice(bob, {is_muted = true, talk_range = 7.5})
+    nimbara.set_voice(bob, {whisper_range = 0})
+    assert(bob.is_muted and not alice.is_muted)
+    assert(not pcall(nimbara.set_voice, bob, {shout_range = 201}))
+    assert(not pcall(nimbara.set_voice, bob, {is_muted = 0}))
+    assert(not pcall(nimbara.set_voice, bob, {is_muted_by_staff = false}))
+    assert(not pcall(nimbara.set_voice, shop, {is_muted = true})))"),
+            "RESULT_OK");
+  EXPECT_EQ(game::get_controller_state(*store_.get(game::bob).data).voice().ShortDebugString(),
+            "is_muted: true whisper_range_mm: 0 talk_range_mm: 7500");
+}
+
 TEST_F(ApiTest, NearbyObjectsMergeOwnStateAndGhosts) {
   ghosts_.put(from_proto(game::make_door(ObjectId{500}, game::make_pose(100, 101))));
   ghosts_.put(from_proto(game::make_door(ObjectId{501}, game::make_pose(100, 120))));
