@@ -14,7 +14,7 @@ endforeach()
 target_compile_features(nimbara_client INTERFACE cxx_std_20)
 
 install(FILES sdk/c/nimbara.h sdk/cpp/client.h sdk/cpp/client_state.h sdk/cpp/combat.h
-              sdk/cpp/socket_client.h
+              sdk/cpp/socket_client.h sdk/cpp/voice_client.h
         DESTINATION include/nimbara ${sdk_component})
 install(DIRECTORY src/core src/net src/protocol ${CMAKE_BINARY_DIR}/generated/protocol
         DESTINATION include/nimbara ${sdk_component} FILES_MATCHING PATTERN *.h PATTERN *.proto)

@@ -9,6 +9,7 @@
 #include "combat.h"
 #include "socket_client.h"
 #include "update_collector.h"
+#include "voice_collector.h"
 
 // NOLINTNEXTLINE(readability-identifier-naming): nimbara.h names it.
 struct nimbara_client {
@@ -17,7 +18,9 @@ struct nimbara_client {
   }
 
   nimbara::sdk::UpdateCollector collector;
+  nimbara::sdk::VoiceCollector voice_collector;
   nimbara::SocketClient socket;
+  nimbara::VoiceClient* voice = nullptr;
   // The next poll cancels the login, because its event would invalidate the present update.
   bool is_cancellation_pending = false;
 };
@@ -52,6 +55,12 @@ Client& require_login(nimbara_client* handle) {
   Client& client = require_pointer(handle, "client")->socket.get_client();
   if (!client.is_logged_in()) throw std::runtime_error("the client is not logged in");
   return client;
+}
+
+VoiceClient& require_voice(nimbara_client* handle) {
+  if (require_pointer(handle, "client")->voice == nullptr)
+    throw std::runtime_error("nimbara_start_voice has not been called");
+  return *handle->voice;
 }
 
 Vector3 encode_vector(double x, double y, double z, double units_per_meter) {
@@ -140,7 +149,9 @@ const nimbara_update* nimbara_poll(nimbara_client* client) {
   return catch_errors([&] {
     require_pointer(client, "client")->collector.begin_update();
     if (std::exchange(client->is_cancellation_pending, false)) client->socket.get_client().logout();
+    client->voice_collector.begin_update();
     client->socket.poll();
+    if (client->voice != nullptr) client->voice_collector.finish_update(*client->voice);
     return &client->collector.finish_update();
   });
 }
@@ -249,6 +260,48 @@ int nimbara_logout(nimbara_client* client) {
     } else {
       require_login(client).logout();
     }
+    return 1;
+  });
+}
+
+int nimbara_start_voice(nimbara_client* client, const char* const* servers, size_t server_count) {
+  return catch_errors([&] {
+    require_login(client);
+    std::vector<std::string> addresses;
+    for (const char* server : std::span(require_pointer(servers, "servers"), server_count))
+      addresses.emplace_back(require_pointer(server, "a server"));
+    client->voice = &client->socket.start_voice(std::move(addresses), client->voice_collector);
+    return 1;
+  });
+}
+
+const nimbara_voice_update* nimbara_get_voice_update(nimbara_client* client) {
+  return catch_errors([&] {
+    nimbara::require_voice(client);
+    return &client->voice_collector.get_update();
+  });
+}
+
+int nimbara_send_voice_frame(nimbara_client* client, const uint8_t* opus, size_t opus_byte_count,
+                             uint32_t sequence, uint32_t mode, const char* radio_channel) {
+  return catch_errors([&] {
+    nimbara::proto::Speech speech;
+    speech.set_sequence(sequence);
+    speech.set_opus(require_pointer(opus, "opus"), opus_byte_count);
+    speech.set_mode(static_cast<nimbara::proto::VoiceMode>(mode));
+    if (radio_channel != nullptr) speech.set_radio_channel(radio_channel);
+    if (!nimbara::require_voice(client).send_frame(speech))
+      throw std::runtime_error("no voice server is connected");
+    return 1;
+  });
+}
+
+int nimbara_set_ignored_speakers(nimbara_client* client, const uint64_t* characters, size_t count) {
+  return catch_errors([&] {
+    if (count > 0) require_pointer(characters, "characters");
+    std::vector<nimbara::ObjectId> ids;
+    for (const uint64_t id : std::span(characters, count)) ids.push_back(nimbara::ObjectId{id});
+    nimbara::require_voice(client).set_ignored(ids);
     return 1;
   });
 }

@@ -112,6 +112,31 @@ typedef struct nimbara_options {
   const char* character_request_json;
 } nimbara_options;
 
+enum nimbara_voice_mode {
+  NIMBARA_VOICE_TALK = 0,
+  NIMBARA_VOICE_WHISPER = 1,
+  NIMBARA_VOICE_SHOUT = 2
+};
+
+/* 20 ms of a speaker's mono audio. */
+typedef struct nimbara_voice_frame {
+  uint64_t speaker;
+  uint32_t sequence; /* Rises by 1 for each 20 ms, also during silence, and wraps around. */
+  const uint8_t* opus;
+  size_t opus_byte_count;
+  const char* channel; /* The radio channel or the call; "" for a speaker who is heard directly. */
+  double range;        /* How far the speaker's voice carries; 0 with a channel. */
+} nimbara_voice_frame;
+
+/* What the latest nimbara_poll found. The pointers are valid until the next one. */
+typedef struct nimbara_voice_update {
+  const nimbara_voice_frame* frames;
+  size_t frame_count;
+  const char* server;  /* The voice server that has admitted the player, or "". */
+  const char* failure; /* Why the latest connection has ended, or "". */
+  int is_muted;        /* By a script or by staff. */
+} nimbara_voice_update;
+
 /* Returns the cause of this thread's latest failure; valid until the next failure. */
 const char* nimbara_get_last_error(void);
 
@@ -154,6 +179,19 @@ int nimbara_logout(nimbara_client* client);
 uint64_t nimbara_send_jump(nimbara_client* client);
 /* Attacks the nearest character or NPC that `ray` hits at its displayed pose, if any. */
 uint64_t nimbara_shoot(nimbara_client* client, uint64_t weapon, const nimbara_ray* ray);
+
+/* Connects a logged-in client to one of the voice servers, until its session ends. The client
+ * learns of further servers, and changes to one by itself. Returns 0 on failure. */
+int nimbara_start_voice(nimbara_client* client, const char* const* servers, size_t server_count);
+/* The next three need nimbara_start_voice, and return NULL or 0 on failure. */
+const nimbara_voice_update* nimbara_get_voice_update(nimbara_client* client);
+/* Queues 20 ms of mono Opus for the next nimbara_poll. `sequence` is the capture time divided by
+ * 20 ms, `mode` is a nimbara_voice_mode, and `radio_channel` may be NULL. It fails while no server
+ * is connected. */
+int nimbara_send_voice_frame(nimbara_client* client, const uint8_t* opus, size_t opus_byte_count,
+                             uint32_t sequence, uint32_t mode, const char* radio_channel);
+/* Replaces the characters that the player does not hear; at most 256. */
+int nimbara_set_ignored_speakers(nimbara_client* client, const uint64_t* characters, size_t count);
 
 #ifdef __cplusplus
 }

@@ -2,7 +2,7 @@
 # or message name is registered twice, and the program may have its own copy, as nimbara::client does.
 set(schema_directory ${CMAKE_CURRENT_BINARY_DIR}/generated)
 set(header_directory ${CMAKE_CURRENT_BINARY_DIR}/forwarding_headers)
-foreach(name client content game object value)
+foreach(name client content game object value voice)
   set(schema ${CMAKE_SOURCE_DIR}/src/protocol/${name}.proto)
   set(prefix ${schema_directory}/nimbara_c/${name})
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${schema})

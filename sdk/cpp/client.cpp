@@ -330,6 +330,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
     }
     state_ = State::logged_in;
     character_ = ObjectId{welcome.character()};
+    login_nonce_ = welcome.session().login_nonce();
     if (welcome.max_pending_action_count() != 0) {
       max_action_count_ = welcome.max_pending_action_count();
     }
@@ -446,6 +447,7 @@ class Client::Session final : private sdk::GatewayPair::Listener {
   }
 
   ClientOptions options_;
+  std::uint64_t login_nonce_ = 0;
   proto::WorldDefinition definition_;
   sdk::WorldFieldTracker world_fields_;
   Environment& environment_;
@@ -595,6 +597,8 @@ bool Client::is_logged_in() const { return session_->state_ == Session::State::l
 ObjectId Client::get_character() const { return session_->character_; }
 
 std::uint64_t Client::get_login_epoch() const { return session_->gateways_.get_login_epoch(); }
+
+std::uint64_t Client::get_login_nonce() const { return session_->login_nonce_; }
 
 const proto::WorldDefinition& Client::get_definition() const { return session_->definition_; }
 

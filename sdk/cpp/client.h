@@ -106,6 +106,8 @@ class Client final : public Process {
   [[nodiscard]] bool is_logged_in() const;
   [[nodiscard]] ObjectId get_character() const;
   [[nodiscard]] std::uint64_t get_login_epoch() const;
+  // Proves this session to a voice server. It is a secret.
+  [[nodiscard]] std::uint64_t get_login_nonce() const;
   // Without spawn points and new_character. Valid after the login.
   [[nodiscard]] const proto::WorldDefinition& get_definition() const;
   // Returns every world field, ascending by name.

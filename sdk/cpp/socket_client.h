@@ -3,6 +3,7 @@
 
 #include "client.h"
 #include "net/event_loop.h"
+#include "voice_client.h"
 
 namespace nimbara {
 
@@ -16,6 +17,9 @@ class SocketClient {
   SocketClient& operator=(const SocketClient&) = delete;
 
   [[nodiscard]] Client& get_client() { return client_; }
+  // Connects to a voice server, until the session ends. Throws std::runtime_error unless the client
+  // is logged in, if voice has been started, or for an empty list or a malformed address.
+  VoiceClient& start_voice(std::vector<std::string> server_addresses, VoiceObserver& observer);
   // Sends the queued inputs and handles what has arrived, without blocking. Call it at least every
   // 500 ms.
   void poll();
@@ -23,10 +27,13 @@ class SocketClient {
   void run() { loop_.run(); }
 
  private:
+  net::HostOptions host_options_;
   net::EventLoop loop_;
   net::Host& host_;
   Client client_;
   Instant poll_time_ = host_.get_time();
+  net::Host* voice_host_ = nullptr;
+  std::optional<VoiceClient> voice_;
 };
 
 }  // namespace nimbara

@@ -108,6 +108,7 @@ export class Client extends Emitter<ClientEvents> {
   #logoutState: "none" | "due" | "sent" = "none";
   #hasEnded = false;
   #isService = false;
+  #loginNonce = 0n;
 
   /** Creates a client and waits for its login. */
   static async connect(options: ClientOptions): Promise<Client> {
@@ -203,6 +204,11 @@ export class Client extends Emitter<ClientEvents> {
   /** Below 1 while the character's partition is overloaded. */
   get clockRate(): number {
     return this.#clockRate;
+  }
+
+  /** Proves this session to a voice server. It is a secret. */
+  get loginNonce(): bigint {
+    return this.#loginNonce;
   }
 
   get activeGateway(): string | undefined {
@@ -420,6 +426,7 @@ export class Client extends Emitter<ClientEvents> {
     if (!previous) {
       this.#movement.acceptLogin(Number(welcome?.lastMoveSequence));
       this.#isService = !this.objects.has(id);
+      this.#loginNonce = welcome?.session?.loginNonce ?? 0n;
       clearTimeout(this.#timer);
     }
     this.#login = { character, world };

@@ -14,6 +14,7 @@ export type { Posture } from "./posture.js";
 export type { Inspection, OfferedItem, PrivateState, TradeOffer, TradeSide } from "./private_state.js";
 export { SessionEndedError, type SessionEndReason } from "./session_end.js";
 export { type Fields, type Integer, type LargeInteger, makeLargeInteger, type ObjectId, type Value } from "./values.js";
+export { type SpeechOptions, Voice, type VoiceEvents, type VoiceFrame, type VoiceMode, type VoiceOptions } from "./voice.js";
 export type { WebSocketConstructor, WebSocketLike } from "./web_socket.js";
 export { findLevel, getDefinedInstance } from "./world.js";
 export type { Appearance, Building, DefinedInstance, Kind, ObjectType, World, Zone } from "./world.js";

@@ -4,3 +4,4 @@ export * from "./generated/protocol/content_pb.js";
 export * from "./generated/protocol/game_pb.js";
 export * from "./generated/protocol/object_pb.js";
 export * from "./generated/protocol/value_pb.js";
+export * from "./generated/protocol/voice_pb.js";

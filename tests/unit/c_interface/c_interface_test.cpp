@@ -36,6 +36,10 @@ TEST(CInterfaceTest, RefusesInputsBeforeTheLogin) {
   EXPECT_EQ(nimbara_send_action(client.get(), "{}"), 0U);
   EXPECT_EQ(nimbara_inspect(client.get(), 1), 0);
   EXPECT_THAT(nimbara_get_last_error(), HasSubstr("not logged in"));
+  EXPECT_EQ(nimbara_start_voice(client.get(), &gateway, 1), 0);
+  EXPECT_THAT(nimbara_get_last_error(), HasSubstr("not logged in"));
+  EXPECT_EQ(nimbara_get_voice_update(client.get()), nullptr);
+  EXPECT_THAT(nimbara_get_last_error(), HasSubstr("nimbara_start_voice has not been called"));
 }
 
 }  // namespace
