@@ -4,7 +4,7 @@ groups:
   - name: nimbara
     rules:
       - alert: NimbaraProcessDown
-        expr: up{job=~"nimbara-(log|gateway|console)"} == 0
+        expr: up{job=~"nimbara-(log|gateway|voice|console)"} == 0
         for: 1m
       - alert: NimbaraNoLeader
         expr: max by (shard) (nimbara_replica_is_leader) == 0

@@ -95,7 +95,7 @@ Priority: optional
 Depends: libc6 (>= $(getconf GNU_LIBC_VERSION | cut -d ' ' -f 2)), ca-certificates, procps, systemd | systemd-sysusers
 Recommends: curl, jq
 Description: crash-safe backbone of a roleplay city
- Log replicas, simulation nodes, gateways and the operator's console in one binary.
+ Log replicas, simulation nodes, gateways, voice servers and the operator's console in one binary.
 END
   dpkg-deb --build --root-owner-group -Zgzip "$root" \
     "$output_directory/nimbara_${version}_$architecture.deb" > /dev/null

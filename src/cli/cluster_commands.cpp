@@ -55,14 +55,15 @@ class Supervisor {
   explicit Supervisor(LocalCluster& cluster) : cluster_(cluster) {}
 
   // Before the cluster serves, an error exit is a configuration error and is thrown. That of the
-  // console is not, because players don't need it.
+  // console or a voice server is not, because the game runs without them.
   void supervise_processes(bool is_serving) {
     const Instant now = Instant::clock::now();
     for (const ProcessExit& exit : cluster_.take_exits()) {
       const std::string description = describe_exit(cluster_, exit);
       const bool is_console = exit.id == console_process;
       const bool has_failed = exit.exit_code != 0;
-      if (!is_serving && has_failed && !is_console) throw std::runtime_error(description);
+      if (!is_serving && has_failed && !is_console && exit.id.role != Role::voice)
+        throw std::runtime_error(description);
       has_console_exited_ |= is_console;
       const bool has_crashed = exit.signal_number != 0 || has_failed;
       print_line(description + (has_crashed ? "; restarting it" : ""));
@@ -95,7 +96,7 @@ class Supervisor {
 };
 
 void request_certificate_reload(LocalCluster& cluster) {
-  for (const Role role : {Role::gateway, console_process.role}) {
+  for (const Role role : {Role::gateway, Role::voice, console_process.role}) {
     for (const ProcessId id : cluster.get_process_ids(role)) cluster.send_signal(id, SIGHUP);
   }
   print_line("Forwarded SIGHUP, which reloads the certificates. The logs have the outcome.");
@@ -135,6 +136,20 @@ bool wait_until_serving(const LocalCluster& cluster, const net::Credentials& cre
   return false;
 }
 
+// Omits the addresses that a player who reaches the gateways can't dial.
+std::vector<std::string> list_page_voice_addresses(const Deployment& deployment) {
+  const auto is_loopback = [](const std::string& address) {
+    return net::is_loopback(net::parse_address(address));
+  };
+  const bool is_city_local = std::ranges::all_of(deployment.gateway_addresses, is_loopback);
+  std::vector<std::string> addresses = deployment.voice_addresses;
+  std::erase_if(addresses, [&](const std::string& address) {
+    return net::is_wildcard(net::parse_address(address)) ||
+           (is_loopback(address) && !is_city_local);
+  });
+  return addresses;
+}
+
 // The supervisor restarts a killed node.
 LocalDemo make_local_demo(LocalCluster& cluster) {
   return {.gateway_addresses = cluster.get_deployment().gateway_addresses,
@@ -150,7 +165,8 @@ LocalDemo make_local_demo(LocalCluster& cluster) {
                 const auto id = std::ranges::find(ids, node_name, get_process_name);
                 if (id != ids.end()) cluster.send_signal(*id, SIGKILL);
                 return id != ids.end();
-              }};
+              },
+          .voice_addresses = list_page_voice_addresses(cluster.get_deployment())};
 }
 
 void serve_until_signal(LocalCluster& cluster, std::size_t bot_count, bool has_login,
@@ -206,6 +222,11 @@ void serve_until_signal(LocalCluster& cluster, std::size_t bot_count, bool has_l
   std::optional<BotProcess> bots;
   if (bot_count > 0) bots.emplace(root, bot_count, bot_log_file);
   print_line(fmt::format("Gateways: {}", fmt::join(deployment.gateway_addresses, " ")));
+  if (const auto addresses = list_page_voice_addresses(deployment); !addresses.empty()) {
+    print_line(fmt::format("Voice servers: {}", fmt::join(addresses, " ")));
+  } else if (!deployment.voice_addresses.empty()) {
+    print_line("The game page has no voice, because remote players can't dial voice_addresses.");
+  }
   if (map) print_line("Live map: " + map->get_url());
   const bool has_guest_page = map && map->has_play_page();
   if (has_guest_page) print_line("Play: " + map->get_url() + "play/");
@@ -263,6 +284,13 @@ Deployment make_deployment(const DeploymentArguments& arguments) {
     deployment.gateway_addresses = requested.gateway_addresses;
     deployment.gateway_listen_addresses = requested.gateway_listen_addresses;
   }
+  deployment.voice_addresses = requested.voice_addresses;
+  deployment.voice_listen_addresses = requested.voice_listen_addresses;
+  if (requested.voice_addresses.empty() && requested.gateway_addresses.empty() &&
+      arguments.gateway_count > 0) {
+    std::generate_n(std::back_inserter(deployment.voice_addresses), arguments.voice_count,
+                    [] { return make_loopback_address(Role::voice); });
+  }
   if (!requested.map_address.empty()) deployment.map_address = requested.map_address;
   return deployment;
 }
@@ -302,14 +330,18 @@ void run_up(const UpArguments& arguments) {
   std::vector<std::string> page_gateways;
   const auto get_process_options = [&](ProcessId id) {
     ProcessOptions options;
-    if (arguments.allows_plaintext &&
-        (id.role == Role::gateway || id == console_process || id == login_process))
+    if (arguments.allows_plaintext && (id.role == Role::gateway || id.role == Role::voice ||
+                                       id == console_process || id == login_process))
       options.extra_arguments.emplace_back("--allow-plaintext");
     if (id.role == Role::gateway && login_url)
       options.extra_arguments.push_back("--login-url=" + *login_url);
     if (id.role == Role::gateway && !page_gateways.empty()) {
       options.extra_arguments.push_back(
           fmt::format("--page-gateways={}", fmt::join(page_gateways, ",")));
+    }
+    if (const auto addresses = list_page_voice_addresses(cluster->get_deployment());
+        id.role == Role::gateway && !addresses.empty()) {
+      options.extra_arguments.push_back(fmt::format("--page-voice={}", fmt::join(addresses, ",")));
     }
     return options;
   };

@@ -28,8 +28,9 @@ void add_up_command(CLI::App& app) {
   parser.add_flag("--archive", arguments.is_archiving, "Keep trimmed segments in archive/");
   parser.add_flag("--no-console", arguments.omits_console,
                   "Don't run the console and its history service");
-  parser.add_flag("--allow-plaintext", arguments.allows_plaintext,
-                  "Passed to the gateways and the console: for a TLS proxy or a private network");
+  parser.add_flag(
+      "--allow-plaintext", arguments.allows_plaintext,
+      "Passed to every server of players or staff: for a TLS proxy or a private network");
 }
 
 void add_validate_command(CLI::App& app) {
@@ -78,6 +79,17 @@ void add_deployment_options(CLI::App& parser, DeploymentArguments& arguments) {
                   "Where each of --gateways listens instead, behind NAT or a proxy")
       ->type_name("ws[s]://HOST:PORT")
       ->needs("--gateways");
+  auto* voice_count = add_number_option(parser, "--voice-count", arguments.voice_count, 0, 64,
+                                        "Voice servers on free loopback ports")
+                          ->excludes("--gateways");
+  add_list_option(parser, "--voice", deployment.voice_addresses,
+                  "Voice servers, separated by commas")
+      ->type_name("ws[s]://HOST[:PORT][/PATH]")
+      ->excludes(voice_count);
+  add_list_option(parser, "--voice-listen", deployment.voice_listen_addresses,
+                  "Where each of --voice listens instead, behind NAT or a proxy")
+      ->type_name("ws[s]://HOST:PORT")
+      ->needs("--voice");
   add_address_option(parser, "--map", deployment.map_address, "Where `up` serves the live map");
 }
 

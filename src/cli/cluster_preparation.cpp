@@ -16,12 +16,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-Deployment make_default_deployment() {
-  const InitArguments defaults;
-  return make_loopback_deployment(defaults.replica_count, defaults.deployment.simulation_node_count,
-                                  defaults.gateway_count);
-}
-
 // The data directories record the addresses of cluster.toml, so that file comes first. None of the
 // operations replaces what a concurrent call has created.
 void move_missing_entries(const fs::path& staging, const fs::path& root, bool has_configuration) {
@@ -124,7 +118,7 @@ void create_missing_cluster_files(const fs::path& root, std::optional<Deployment
   const fs::path staging = root / fmt::format(".staging-{}", ::getpid());
   fs::remove_all(staging);
   try {
-    initialize_cluster(staging, deployment ? *deployment : make_default_deployment(), world,
+    initialize_cluster(staging, deployment ? *deployment : make_deployment({}), world,
                        {history::log_reader_name});
     const auto lock = storage::PosixFileSystem().lock_directory(root);
     if (!fs::exists(root / "data")) {

@@ -21,6 +21,7 @@ inline constexpr auto default_cluster_directory = "run";
 struct DeploymentArguments {
   std::size_t replica_count = 3;
   std::size_t gateway_count = 2;
+  std::size_t voice_count = 1;  // Only beside gateways on free loopback ports.
   bool has_node_count = false;  // Otherwise the default rises to one node for each shard.
   Deployment deployment;        // An empty address or address list gets free loopback ports.
 };
@@ -89,13 +90,25 @@ struct GatewayArguments {
   GatewayLimits limits;
   net::DownloadLimits download_limits;
   std::vector<std::string> page_gateway_addresses;
+  std::vector<std::string> page_voice_addresses;
   std::string login_url;
   std::size_t thread_count = 0;  // 0: one per usable CPU, of which a small load uses only some.
+};
+
+struct VoiceArguments {
+  LogAccess access;
+  std::string listen_address;
+  std::string advertised_address;      // Empty: listen_address, unless that is a wildcard.
+  std::string peer_address;            // Empty: a free loopback port, in a city on loopback.
+  net::ServerCertificate certificate;  // Empty: in the credentials directory.
+  bool allows_plaintext = false;
+  std::size_t max_connection_count = 4'000;
 };
 
 void run_log(const LogArguments& arguments);
 void run_simulate(const SimulateArguments& arguments);
 void run_gateway(const GatewayArguments& arguments);
+void run_voice(const VoiceArguments& arguments);
 
 // ---- administrator_commands.cpp
 

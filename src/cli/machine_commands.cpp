@@ -16,6 +16,7 @@ struct MachineArguments {
   AdministratorAccess cluster;
   std::string name;
   bool is_gateway = false;
+  bool is_voice = false;
   bool is_forced = false;
   double timeout_s = 10;
 };
@@ -37,7 +38,9 @@ ShardAddresses find_current_addresses(const AdministratorAccess& cluster) {
 }
 
 void print_join_token(const MachineArguments& arguments) {
-  const Role role = arguments.is_gateway ? Role::gateway : Role::simulation;
+  const Role role = arguments.is_gateway ? Role::gateway
+                    : arguments.is_voice ? Role::voice
+                                         : Role::simulation;
   JoinToken token{arguments.cluster.access.replica_addresses};
   if (token.replica_addresses.empty()) {
     const ShardAddresses shards = find_current_addresses(arguments.cluster);
@@ -161,6 +164,8 @@ void add_machine_commands(CLI::App& app) {
   add_directory_argument(join.parser, join.arguments.cluster.directory);
   join.parser.add_flag("--gateway", join.arguments.is_gateway,
                        "For a gateway, not a simulation node");
+  join.parser.add_flag("--voice", join.arguments.is_voice, "For a voice server")
+      ->excludes("--gateway");
 
   const auto revoke =
       add_machine_command(app, "revoke", "Disconnect a credential and refuse it for good",

@@ -21,12 +21,14 @@
 #include "protocol/codec/addresses.h"
 #include "simulation/node/simulation_node.h"
 #include "storage/posix_file_system.h"
+#include "voice/server/voice_server.h"
 
 namespace nimbara::cli {
 namespace {
 
 // One wake-up per player input would cost more than the input itself (journal/transport.md).
 constexpr Duration gateway_read_interval = 500us;
+constexpr Duration voice_read_interval = 2ms;
 constexpr std::size_t max_default_thread_count = 8;
 constexpr std::size_t max_sender_count = 2;
 // Even a worker without clients wakes about 100 times per second.
@@ -64,10 +66,40 @@ std::string check_public_address(std::string_view option, const std::string& tex
   return normalized;
 }
 
+// `contents` names what players send there.
+net::Address check_listen_address(const std::string& text, bool allows_plaintext,
+                                  std::string_view contents) {
+  net::Address address = net::parse_address(text);
+  address.is_websocket = true;
+  if (!address.is_secure_websocket && !net::is_loopback(address) && !allows_plaintext) {
+    throw std::runtime_error(fmt::format(
+        "{} would carry players' {} unencrypted; listen on wss://, or pass --allow-plaintext "
+        "behind a TLS proxy or on a private network",
+        net::format_address(address), contents));
+  }
+  return address;
+}
+
+std::string select_peer_address(const VoiceArguments& arguments,
+                                const std::vector<std::string>& replica_addresses) {
+  const std::string& text = arguments.peer_address;
+  const bool is_city_local = std::ranges::all_of(replica_addresses, [](const std::string& address) {
+    return net::is_loopback(net::parse_address(address));
+  });
+  if (text.empty() && is_city_local) return "127.0.0.1:0";
+  if (!text.empty() && !net::is_wildcard(net::parse_address(text))) return text;
+  throw std::runtime_error(
+      fmt::format("--peer-address is {}; expected a HOST:PORT of this machine that other voice "
+                  "servers can dial",
+                  text.empty() ? "missing" : "'" + text + "'"));
+}
+
 GamePageOptions get_game_page_options(const GatewayArguments& arguments) {
   GamePageOptions options{.login_url = arguments.login_url};
   for (const std::string& address : arguments.page_gateway_addresses)
     options.gateway_addresses.push_back(check_public_address("--page-gateways", address));
+  for (const std::string& address : arguments.page_voice_addresses)
+    options.voice_addresses.push_back(check_public_address("--page-voice", address));
   const std::string& url = options.login_url;
   if (!url.empty() && !url.starts_with("https://") && !url.starts_with("http://"))
     throw std::runtime_error(fmt::format("--login-url is '{}'; expected an https:// URL", url));
@@ -81,11 +113,12 @@ void exit_on_termination_signals() {
   for (const int number : {SIGHUP, SIGPIPE}) std::signal(number, SIG_IGN);
 }
 
-// Runs RoleProcess(host, arguments...) until it has finished. `data_directory` may be empty.
-template <typename RoleProcess, typename... Arguments>
-void run_process(Role role, const LogAccess& access, const std::filesystem::path& data_directory,
-                 const net::LoopOptions& loop_options, net::HostOptions host_options,
-                 Arguments&&... arguments) {
+// Runs the result of make_process(loop, host) until it has finished. `data_directory` may be empty.
+template <typename Factory>
+void run_created_process(Role role, const LogAccess& access,
+                         const std::filesystem::path& data_directory,
+                         const net::LoopOptions& loop_options, net::HostOptions host_options,
+                         const Factory& make_process) {
   std::optional<TimingRecorder> timing_recorder;
   if (!access.timing_file.empty()) {
     host_options.observer = &timing_recorder.emplace(access.timing_file, role);
@@ -95,22 +128,35 @@ void run_process(Role role, const LogAccess& access, const std::filesystem::path
   net::EventLoop loop(loop_options);
   exit_on_termination_signals();
   net::Host& host = loop.add_host(host_options);
-  RoleProcess process(host, std::forward<Arguments>(arguments)...);
+  const auto process = make_process(loop, host);
   loop.handle_termination_signals();
   std::optional<MetricsServer> metrics_server;
   if (!access.metrics_address.empty()) {
     metrics_server.emplace(access.metrics_address, loop, [&] {
-      HealthReport report = process.report_health();
+      HealthReport report = process->report_health();
       if (!data_directory.empty()) add_disk_space(data_directory, report);
       add_certificate_health(host.get_certificate_expiry_time(), report);
       return report;
     });
   }
-  host.start(process);
+  host.start(*process);
   loop.run();
 }
 
-net::ServerCertificate get_server_certificate(const GatewayArguments& arguments) {
+// The same for RoleProcess(host, arguments...).
+template <typename RoleProcess, typename... Arguments>
+void run_process(Role role, const LogAccess& access, const std::filesystem::path& data_directory,
+                 const net::LoopOptions& loop_options, const net::HostOptions& host_options,
+                 Arguments&&... arguments) {
+  run_created_process(role, access, data_directory, loop_options, host_options,
+                      [&](net::EventLoop& /*loop*/, net::Host& host) {
+                        return std::make_unique<RoleProcess>(host,
+                                                             std::forward<Arguments>(arguments)...);
+                      });
+}
+
+// `arguments` are those of a gateway or a voice server.
+net::ServerCertificate get_server_certificate(const auto& arguments) {
   if (!arguments.certificate.chain_file.empty()) return arguments.certificate;
   return net::get_default_certificate(arguments.access.credentials_directory);
 }
@@ -168,14 +214,8 @@ std::size_t get_default_thread_count() {
 }
 
 void run_gateway(const GatewayArguments& arguments) {
-  net::Address address = net::parse_address(arguments.listen_address);
-  address.is_websocket = true;
-  if (!address.is_secure_websocket && !net::is_loopback(address) && !arguments.allows_plaintext) {
-    throw std::runtime_error(fmt::format(
-        "{} would carry players' tokens unencrypted; listen on wss://, or pass --allow-plaintext "
-        "behind a TLS proxy or on a private network",
-        net::format_address(address)));
-  }
+  const net::Address address =
+      check_listen_address(arguments.listen_address, arguments.allows_plaintext, "tokens");
   const std::string advertised_address =
       check_public_address("--advertise", arguments.advertised_address);
   const GamePageOptions page_options = get_game_page_options(arguments);
@@ -223,6 +263,37 @@ void run_gateway(const GatewayArguments& arguments) {
           .other_shards = other_shards,
           .get_token_secret = get_token_secret,
           .get_token_keys = watch_token_keys(arguments)});
+}
+
+void run_voice(const VoiceArguments& arguments) {
+  const net::Address address =
+      check_listen_address(arguments.listen_address, arguments.allows_plaintext, "voices");
+  const std::string advertised_address =
+      check_public_address("--advertise", arguments.advertised_address);
+  const JoinToken access = load_access(arguments.access, Role::voice);
+  const std::string peer_address = select_peer_address(arguments, access.replica_addresses);
+  run_created_process(
+      Role::voice, arguments.access, {},
+      {.handshake_thread_count = 1, .player_read_interval = voice_read_interval},
+      {.credentials = access.credentials,
+       .listen_address = net::format_address(address),
+       .server_certificate = get_server_certificate(arguments),
+       .max_accepted_connection_count = arguments.max_connection_count,
+       .dial_overrides = arguments.access.dial_overrides},
+      [&](net::EventLoop& loop, net::Host& host) {
+        net::Host& peer_host =
+            loop.add_host({.credentials = access.credentials, .listen_address = peer_address});
+        const bool is_advertised_as_bound =
+            advertised_address.empty() && !net::is_wildcard(address);
+        auto server = std::make_unique<VoiceServer>(
+            host, peer_host,
+            VoiceServerOptions{
+                .replica_addresses = access.replica_addresses,
+                .address = is_advertised_as_bound ? host.get_listen_address() : advertised_address,
+                .peer_address = peer_host.get_listen_address()});
+        peer_host.start(server->get_peer_process());
+        return server;
+      });
 }
 
 }  // namespace nimbara::cli

@@ -93,6 +93,11 @@ void add_gateway_command(CLI::App& app) {
       ->type_name("wss://HOST[:PORT][/PATH],...")
       ->delimiter(',');
   parser
+      .add_option("--page-voice", arguments.page_voice_addresses,
+                  "The voice servers that the game page dials first; without any it has no voice")
+      ->type_name("wss://HOST[:PORT][/PATH],...")
+      ->delimiter(',');
+  parser
       .add_option("--login-url", arguments.login_url,
                   "Where the game page sends a player who has no token")
       ->type_name("https://HOST[/PATH]");
@@ -115,12 +120,31 @@ void add_gateway_command(CLI::App& app) {
                     "Per player");
 }
 
+void add_voice_command(CLI::App& app) {
+  auto [parser, arguments] = add_command(app, "voice", "Run a voice server", run_voice);
+  parser.add_option("--listen", arguments.listen_address, "Where players connect")
+      ->type_name("wss://HOST:PORT")
+      ->required();
+  parser
+      .add_option("--advertise", arguments.advertised_address,
+                  "Where players can reach this server. Default: --listen, unless it is a wildcard")
+      ->type_name("wss://HOST[:PORT][/PATH]");
+  add_address_option(
+      parser, "--peer-address", arguments.peer_address,
+      "Where other voice servers connect. Required unless the replicas are on loopback");
+  add_tls_options(parser, arguments.certificate, arguments.allows_plaintext);
+  add_access_options(parser, arguments.access);
+  add_number_option(parser, "--max-connections", arguments.max_connection_count, 1, 1'000'000,
+                    "Further players use another voice server");
+}
+
 }  // namespace
 
 void add_role_commands(CLI::App& app) {
   add_log_command(app);
   add_simulate_command(app);
   add_gateway_command(app);
+  add_voice_command(app);
 }
 
 }  // namespace nimbara::cli

@@ -82,6 +82,16 @@ std::string format_partitions(const proto::Status& status) {
   return format_rows(rows);
 }
 
+std::string format_voice_servers(const proto::Status& status) {
+  if (status.voice_servers().empty()) return "";
+  std::vector<Row> rows{{"VOICE SERVER", "PLAYERS", "SPEAKERS"}};
+  for (const auto& server : status.voice_servers()) {
+    rows.push_back({server.address().empty() ? "unadvertised" : server.address(),
+                    to_string(server.player_count()), to_string(server.speaker_count())});
+  }
+  return format_rows(rows);
+}
+
 std::string format_stages(const proto::Status& status) {
   std::vector<Row> rows{{"STAGE", "SAMPLES", "P50", "P99"}};
   for (const auto& stage : status.stages()) {
@@ -191,7 +201,7 @@ std::string format_status_table(const proto::Status& status) {
          format_recovery_fence(status) + format_slow_machines(status) + format_quarantine(status) +
          format_pending_indexes(status) + format_outbox(status) + format_messages(status) +
          format_replicas(status) + format_nodes(status) + format_partitions(status) +
-         format_stages(status) + format_events(status);
+         format_voice_servers(status) + format_stages(status) + format_events(status);
 }
 
 }  // namespace nimbara::cli

@@ -51,25 +51,31 @@ void validate_deployment(const Deployment& deployment) {
       throw std::runtime_error(fmt::format("{} repeats the address \"{}\"", key, text));
     }
     throw std::runtime_error(fmt::format(
-        "{} repeats the port of \"{}\"; behind a proxy, give each gateway its own port in "
-        "gateway_listen_addresses (--gateway-listen)",
-        key, text));
+        "{0} repeats the port of \"{1}\"; behind a proxy, give each {2} its own port in "
+        "{3}_listen_addresses (--{3}-listen)",
+        key, text, key.starts_with("voice") ? "voice server" : "gateway",
+        key.substr(0, key.find('_'))));
   };
   for (const auto& text : deployment.replica_addresses) {
     check_address("replica_addresses", text, false);
   }
-  const auto& listen_addresses = deployment.gateway_listen_addresses;
-  if (!listen_addresses.empty() && listen_addresses.size() != deployment.gateway_addresses.size()) {
-    throw std::runtime_error(
-        fmt::format("gateway_listen_addresses has {} entries, expected {} as in gateway_addresses",
-                    listen_addresses.size(), deployment.gateway_addresses.size()));
-  }
-  for (std::size_t index = 0; index < deployment.gateway_addresses.size(); ++index) {
-    const std::string& text = deployment.gateway_addresses[index];
-    const bool is_proxied = !listen_addresses.empty() && listen_addresses[index] != text;
-    check_address("gateway_addresses", text, true, is_proxied);
-    if (is_proxied) check_address("gateway_listen_addresses", listen_addresses[index], true);
-  }
+  const auto check_servers = [&](std::string_view role, const std::vector<std::string>& addresses,
+                                 const std::vector<std::string>& listen_addresses) {
+    const std::string key = fmt::format("{}_addresses", role);
+    const std::string listen_key = fmt::format("{}_listen_addresses", role);
+    if (!listen_addresses.empty() && listen_addresses.size() != addresses.size()) {
+      throw std::runtime_error(fmt::format("{} has {} entries, expected {} as in {}", listen_key,
+                                           listen_addresses.size(), addresses.size(), key));
+    }
+    for (std::size_t index = 0; index < addresses.size(); ++index) {
+      const bool is_proxied =
+          !listen_addresses.empty() && listen_addresses[index] != addresses[index];
+      check_address(key, addresses[index], true, is_proxied);
+      if (is_proxied) check_address(listen_key, listen_addresses[index], true);
+    }
+  };
+  check_servers("gateway", deployment.gateway_addresses, deployment.gateway_listen_addresses);
+  check_servers("voice", deployment.voice_addresses, deployment.voice_listen_addresses);
   if (!deployment.map_address.empty()) check_address("map_address", deployment.map_address, false);
   if (!deployment.console_address.empty()) {
     check_address("console_address", deployment.console_address, false);
@@ -107,6 +113,10 @@ Deployment parse_deployment(std::string_view text) {
       deployment.gateway_addresses = read_strings(node, key);
     } else if (key == "gateway_listen_addresses") {
       deployment.gateway_listen_addresses = read_strings(node, key);
+    } else if (key == "voice_addresses") {
+      deployment.voice_addresses = read_strings(node, key);
+    } else if (key == "voice_listen_addresses") {
+      deployment.voice_listen_addresses = read_strings(node, key);
     } else if (key == "simulation_node_count") {
       deployment.simulation_node_count = read_value<std::int64_t>(node, key, "an integer");
     } else if (key == "shard_count") {
@@ -151,6 +161,11 @@ std::string format_deployment(const Deployment& deployment) {
       << "map_address = " << toml::value<std::string>(deployment.map_address) << "\n\n"
       << "# The staff console and its HTTP API, as HOST:PORT. Beyond loopback it needs TLS.\n"
       << "console_address = " << toml::value<std::string>(deployment.console_address) << "\n";
+  if (!deployment.voice_addresses.empty()) {
+    text << "\n# The voice servers, like the two settings for gateways.\n"
+         << "voice_addresses = " << to_toml_array(deployment.voice_addresses) << "\n"
+         << "voice_listen_addresses = " << to_toml_array(deployment.voice_listen_addresses) << "\n";
+  }
   return text.str();
 }
 
@@ -212,7 +227,8 @@ ShardAddresses Deployment::list_shard_addresses() const {
 }
 
 std::string make_loopback_address(Role role) {
-  return net::format_address({role == Role::gateway, "127.0.0.1", find_free_port()});
+  return net::format_address(
+      {role == Role::gateway || role == Role::voice, "127.0.0.1", find_free_port()});
 }
 
 Deployment make_loopback_deployment(std::size_t replica_count, std::size_t simulation_node_count,

@@ -1,7 +1,7 @@
 // A cluster directory and its cluster.toml.
 //
 //   cluster.toml
-//   credentials/{authority,replica,simulation,gateway,administrator}/
+//   credentials/{authority,replica,simulation,gateway,administrator,voice}/
 //   data/replica-N/      the data directory of a replica
 //   archive/replica-N/   its trimmed segments, if archiving is enabled
 //   history/             the database of the history service
@@ -42,6 +42,9 @@ struct Deployment {
   std::vector<std::string> gateway_listen_addresses;
   // The shards of the replicas that LocalCluster::add_process appended to replica_addresses.
   std::vector<ShardId> added_replica_shards;
+  // Like gateway_addresses and gateway_listen_addresses.
+  std::vector<std::string> voice_addresses;
+  std::vector<std::string> voice_listen_addresses;
 };
 
 // Returns a listen address for `role` on a free loopback port.

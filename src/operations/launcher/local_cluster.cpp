@@ -57,6 +57,10 @@ LocalCluster::LocalCluster(const std::filesystem::path& directory, LocalClusterO
   add_children(Role::replica, deployment_.replica_addresses);
   add_children(Role::simulation, std::vector<std::string>(deployment_.simulation_node_count));
   add_children(Role::gateway, deployment_.gateway_addresses);
+  add_children(Role::voice, deployment_.voice_addresses);
+  // The directory may be from a release without that role.
+  if (!deployment_.voice_addresses.empty())
+    net::add_role_credentials(directory_.get_credentials_root(), Role::voice);
   if (options_.runs_console) children_[console_process] = {};
   if (options_.runs_login) children_[login_process] = {};
 }
@@ -94,7 +98,7 @@ std::string LocalCluster::get_address(ProcessId id) const {
 ShardId LocalCluster::get_first_shard(ProcessId id) const {
   const std::lock_guard lock(mutex_);
   if (id.role == Role::replica) return deployment_.get_replica_shard(id.index);
-  if (id.role == Role::gateway) return {};
+  if (id.role == Role::gateway || id.role == Role::voice) return {};
   return ShardId{static_cast<std::uint32_t>(id.index % deployment_.shard_count)};
 }
 
@@ -139,6 +143,19 @@ std::vector<std::string> LocalCluster::make_arguments(ProcessId id) const {
     }
   } else if (id.role == Role::simulation) {
     append({"simulate", "--name", get_process_name(id)});
+  } else if (id.role == Role::voice) {
+    const std::vector<std::string>& listen_addresses = deployment_.voice_listen_addresses;
+    const net::ServerCertificate certificate =
+        net::get_default_certificate(directory_.get_credentials_directory(Role::gateway));
+    // The replicas run on this machine, so a machine that joins can reach their host.
+    net::Address peer_address = net::parse_address(deployment_.replica_addresses.front());
+    peer_address.port = 0;
+    append({"voice", "--listen",
+            listen_addresses.empty() ? get_address(id) : listen_addresses[id.index],
+            "--tls-certificate", certificate.chain_file, "--tls-key", certificate.key_file,
+            "--peer-address", net::format_address(peer_address)});
+    if (!net::is_wildcard(net::parse_address(get_address(id))))
+      append({"--advertise", get_address(id)});
   } else {
     append({"gateway", "--listen", get_gateway_listen_address(deployment_, id.index)});
     const bool has_areas = deployment_.shard_count > 1 || deployment_.gateway_addresses.size() > 2;
@@ -242,6 +259,7 @@ void LocalCluster::stop_role(Role role, Duration timeout) {
 }
 
 void LocalCluster::stop_all(Duration timeout_per_role) {
+  stop_role(Role::voice, 0s);
   stop_role(Role::gateway, timeout_per_role);
   stop_role(Role::simulation, 0s);  // They have no durable state, and would wait for a successor.
   stop_role(console_process.role, timeout_per_role);
@@ -267,6 +285,7 @@ void LocalCluster::stop_for_restart(Duration timeout) {
     signal_expecting_exit(id, SIGTERM);
   stop_role(Role::replica, timeout);
   stop_role(Role::gateway, 0s);
+  stop_role(Role::voice, 0s);
   stop_role(Role::simulation, 0s);
   for (const ProcessId id : get_process_ids(console_process.role)) {
     if (!wait_for_exit(id, timeout)) kill_process(id);

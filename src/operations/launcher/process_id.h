@@ -9,7 +9,7 @@
 namespace nimbara {
 
 struct ProcessId {
-  Role role = Role::replica;  // replica, simulation, gateway, or as in console_process.
+  Role role = Role::replica;  // replica, simulation, gateway, voice, or as in console_process.
   std::size_t index = 0;      // From 0, per role.
   auto operator<=>(const ProcessId&) const = default;
 };

@@ -12,6 +12,7 @@ namespace nimbara {
 
 std::string format_game_page_options(const GamePageOptions& options) {
   return nlohmann::json{{"gateways", options.gateway_addresses},
+                        {"voiceServers", options.voice_addresses},
                         {"loginUrl", options.login_url},
                         {"isLocalDevelopment", options.is_local_development}}
       .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
@@ -28,7 +29,7 @@ DownloadCatalog::Files make_game_page_files(const GamePageOptions& options) {
       game_page_security_policy);
   DownloadCatalog::Files files;
   std::string html = serve_asset("play", "/").body;
-  for (const std::string name : {"main.js", "style.css", "icon.svg"}) {
+  for (const std::string name : {"main.js", "style.css", "icon.svg", "voice_capture.js"}) {
     std::string contents = serve_asset("play", '/' + name).body;
     const std::string url = assets::format_hash(assets::compute_hash(contents)) + '/' + name;
     boost::replace_all(html, '"' + name + '"', '"' + url + '"');

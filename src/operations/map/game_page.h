@@ -19,6 +19,7 @@ struct GamePageOptions {
   std::vector<std::string> gateway_addresses;  // If empty, the page dials its own address.
   std::string login_url;                       // Where a player without a token is sent.
   bool is_local_development = false;           // The page's server is a PlaySite.
+  std::vector<std::string> voice_addresses;    // If empty, the page has no voice.
 };
 
 [[nodiscard]] std::string format_game_page_options(const GamePageOptions& options);

@@ -103,8 +103,9 @@ HttpResponse PlaySite::handle_request(const HttpRequest& request, Instant now) {
   }
   if (path == "/config.json") {
     return {200, "application/json",
-            format_game_page_options(
-                {.gateway_addresses = demo_.gateway_addresses, .is_local_development = true})};
+            format_game_page_options({.gateway_addresses = demo_.gateway_addresses,
+                                      .is_local_development = true,
+                                      .voice_addresses = demo_.voice_addresses})};
   }
   HttpResponse response = serve_asset("play", path);
   response.headers = {{"Content-Security-Policy", std::string(game_page_security_policy)}};

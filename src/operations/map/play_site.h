@@ -17,6 +17,7 @@ struct LocalDemo {
   std::function<std::string(const std::string& account)> issue_token;
   // Returns false if the launcher did not start that node.
   std::function<bool(const std::string& node_name)> kill_node;
+  std::vector<std::string> voice_addresses;
 };
 
 // Returns whether only this machine can reach the page at `listen_address`, and use its tokens.

@@ -172,7 +172,7 @@ TEST_F(CommandLineTest, UpRestartsACrashedProcessAndContinuesTheWorldAfterSigint
                              "GET / HTTP/1.0\r\nHost: localhost\r\n\r\n"),
               HasSubstr("Nimbara live map"));
   const std::vector<pid_t> children = list_children(first_run_pid);
-  ASSERT_EQ(children.size(), 8U);  // With the console.
+  ASSERT_EQ(children.size(), 9U);  // With the console and a voice server.
 
   ::kill(children.front(), SIGKILL);
   commands_.wait_for_output(first_run_pid, "ended by signal 9; restarting it");

@@ -46,5 +46,14 @@ add_test(NAME SdkTest.LoginQueue
 set_tests_properties(SdkTest.LoginQueue PROPERTIES LABELS sdk TIMEOUT 900 PROCESSORS 2
                      ENVIRONMENT NIMBARA_EXECUTABLE=$<TARGET_FILE:nimbara>)
 
+add_executable(c_voice_client users/c_voice_client.cpp)
+target_link_libraries(c_voice_client PRIVATE nimbara_c)
+target_include_directories(c_voice_client PRIVATE ${CMAKE_SOURCE_DIR})
+add_dependencies(sdk_tests c_voice_client)
+add_test(NAME SdkTest.CarriesVoice
+         COMMAND node ${CMAKE_CURRENT_SOURCE_DIR}/users/c_voice_test.js $<TARGET_FILE:c_voice_client>)
+set_tests_properties(SdkTest.CarriesVoice PROPERTIES LABELS sdk TIMEOUT 900 PROCESSORS 2
+                     ENVIRONMENT NIMBARA_EXECUTABLE=$<TARGET_FILE:nimbara>)
+
 add_test(NAME SdkTest.EventTypesAreDistinct COMMAND node ${CMAKE_CURRENT_SOURCE_DIR}/c_header_test.js)
 set_tests_properties(SdkTest.EventTypesAreDistinct PROPERTIES LABELS sdk)
