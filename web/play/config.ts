@@ -2,6 +2,8 @@
 export interface Config {
   /** Never empty. */
   gateways: string[];
+  /** Empty in a city without voice. */
+  voiceServers: string[];
   /** Where a player gets a token; may be empty. */
   loginUrl: string;
   /** The server is `nimbara up` on this machine, which issues guest tokens and kills nodes. */

@@ -22,6 +22,8 @@ import { Sounds } from "./sounds.js";
 import { StanceControls } from "./stance.js";
 import { addStockInterface } from "./stock/index.js";
 import { discardCredentials } from "./token.js";
+import { addVoicePanels } from "./voice/panels.js";
+import { isVoiceSupported, VoiceChat } from "./voice/voice_chat.js";
 import { addWeaponControls } from "./weapons.js";
 
 const PANEL_INTERVAL_MS = 50;
@@ -45,6 +47,13 @@ async function runPage(client: Client, config: Config, takeLoginEvents: () => Ga
   addMovementInteractions(game, client, avatar);
   addWeaponControls(game, client, avatar, scene, new StanceControls(game, client, avatar));
   addStockInterface(game);
+  if (config.voiceServers.length > 0 && client.isLoggedIn && isVoiceSupported()) {
+    const voiceChat = new VoiceChat(client, config.voiceServers, () => scene.view.heading);
+    scene.labels.isSpeaking = (id) => voiceChat.isSpeaking(id);
+    addVoicePanels(game, voiceChat);
+  } else if (config.voiceServers.length > 0) {
+    game.addChatLine("Voice needs HTTPS, and a browser with WebCodecs.", "muted");
+  }
   host.commands.addHint(game);
   const minimap = new Minimap(game, client);
   const developerPanel = config.isLocalDevelopment ? new DeveloperPanel(game, client, availability) : undefined;

@@ -1,4 +1,4 @@
-// Name tags and speech bubbles, on a 2D canvas above the scene. Lengths are in CSS pixels.
+// Name tags, speech bubbles and the markers of speakers, on a 2D canvas above the scene. Lengths are in CSS pixels.
 import { getDistance, type ObjectId, type Rectangle, type WorldObject } from "@nimbara/client";
 import { type Camera, Ray, Vector3 } from "three";
 import { getName, OWN_COLOR } from "../appearance.js";
@@ -34,6 +34,7 @@ function findAnchor({ object, pose, outfit }: Figure, camera: Camera, solids: So
 }
 
 export class Labels {
+  isSpeaking: (id: ObjectId) => boolean = () => false;
   readonly #context = getContext(getElement<HTMLCanvasElement>("labels"));
   readonly #bubbles = new Map<ObjectId, { text: string; expiryTime: number }>();
   #coveredAreas: Rectangle[] = [];
@@ -48,15 +49,16 @@ export class Labels {
     for (const [speaker, { expiryTime }] of this.#bubbles) {
       if (expiryTime < performance.now()) this.#bubbles.delete(speaker);
     }
+    const isProminent = (id: ObjectId) => this.#bubbles.has(id) || this.isSpeaking(id);
     const candidates = [];
     for (const figure of figures) {
       const opacity = hasNameTag(figure.object) ? (NAME_TAG_RADIUS_M - getDistance(figure.pose, own.pose)) / 2 : 0;
-      if (opacity > 0 || this.#bubbles.has(figure.object.id)) candidates.push({ figure, opacity: figure === own ? Infinity : opacity });
+      if (opacity > 0 || isProminent(figure.object.id)) candidates.push({ figure, opacity: figure === own ? Infinity : opacity });
     }
     const labels: { figure: Figure; anchor: Point }[] = [];
     for (const { figure, opacity } of candidates.sort((first, second) => second.opacity - first.opacity)) {
       const hasTag = opacity > 0 && labels.length < MAX_NAME_TAG_COUNT;
-      const anchor = hasTag || this.#bubbles.has(figure.object.id) ? findAnchor(figure, camera, solids) : undefined;
+      const anchor = hasTag || isProminent(figure.object.id) ? findAnchor(figure, camera, solids) : undefined;
       if (!anchor) continue;
       labels.push({ figure, anchor });
       if (!hasTag) continue;
@@ -66,6 +68,7 @@ export class Labels {
     }
     context.globalAlpha = 1;
     for (const { figure, anchor } of labels.reverse()) {
+      if (this.isSpeaking(figure.object.id)) this.#drawSpeakerMarker({ x: anchor.x, y: anchor.y - 33 });
       const bubble = this.#bubbles.get(figure.object.id);
       if (!bubble) continue;
       const { x, y } = anchor;
@@ -82,6 +85,13 @@ export class Labels {
     this.#context.setTransform(new DOMMatrix().scale(devicePixelRatio));
     this.#context.clearRect(0, 0, innerWidth, innerHeight);
     this.#coveredAreas = [];
+  }
+
+  #drawSpeakerMarker({ x, y }: Point): void {
+    fillBox(this.#context, "#7ee2a8", x, y, 22, 22, 11);
+    for (const index of [-1, 0, 1]) {
+      fillBox(this.#context, "#111725", x + 5 * index, y, 3, 9 + 4 * Math.sin(performance.now() / 90 + 2 * index), 1.5);
+    }
   }
 
   // Draws nothing over an earlier label.
