@@ -14,9 +14,12 @@ namespace {
 
 // Earlier releases ignore ShardState.dormant_groups, but refuse a state with this version.
 void add_dormant_groups(const AuthoritySnapshot& snapshot, proto::ShardState& state) {
-  std::vector<std::string_view> groups = snapshot.dormant_groups.collect_groups();
+  // In the order of the ids, a load fills its indexes with few cache misses.
+  std::vector<std::pair<ObjectId, std::string_view>> groups;
+  for (const std::string_view group : snapshot.dormant_groups.collect_groups())
+    groups.emplace_back(read_summary(group).front().id, group);
   std::ranges::sort(groups);
-  for (const std::string_view group : groups) state.add_dormant_groups(group.data(), group.size());
+  for (const auto& [first_id, group] : groups) state.add_dormant_groups(group.data(), group.size());
   if (!Rules{snapshot.metadata.rules_version}.packs_dormant_groups &&
       !snapshot.metadata.has_packed_origin) {
     unpack_dormant_groups(state);

@@ -22,9 +22,14 @@ class StateEraser {
     indexes_.load_parts(std::exchange(*state.mutable_index_parts(), {}));
   }
 
-  void erase_all_copies() {
+  // With `affects_only_roots`, erase_data ignores every held object.
+  void erase_all_copies(bool affects_only_roots = false) {
+    const auto is_affected = [&](const Object& root) {
+      return erase_data_(root, root.id).has_value();
+    };
     erase_lists({state_.mutable_objects()}, /*is_stored=*/true);
     for (std::string& group : *state_.mutable_dormant_groups()) {
+      if (affects_only_roots && std::ranges::none_of(unpack_roots(group), is_affected)) continue;
       std::vector<Object> objects = unpack_group(group);
       if (erase_objects(objects, /*is_stored=*/true))
         group = pack_group(std::move(objects)).value();
@@ -178,7 +183,7 @@ void erase_membership_versions(proto::ShardState& state) {
     data.set_controller_state(controller.SerializeAsString());
     return data;
   };
-  StateEraser(erase_data, state).erase_all_copies();
+  StateEraser(erase_data, state).erase_all_copies(/*affects_only_roots=*/true);
 }
 
 }  // namespace nimbara::backup
