@@ -132,13 +132,17 @@ class WorldGenerator {
 
   proto::Object make_placed_object(const Placement& placement) {
     const ObjectId id = get_next_id();
-    const Area area = zones_.draw_area(placement.zone, 0, random_);
-    const Pose pose{.position = to_position(zones_.draw_point(area, random_))};
+    const bool is_npc =
+        placement.kind == proto::KIND_NPC_PEDESTRIAN || placement.kind == proto::KIND_NPC_VEHICLE;
+    // The run that derives reference counts omits the NPCs, and needs all else in the same place.
+    RandomStream& random = is_npc && scenario_.world_seed ? npc_random_ : random_;
+    const Area area = zones_.draw_area(placement.zone, 0, random);
+    const Pose pose{.position = to_position(zones_.draw_point(area, random))};
     switch (placement.kind) {
       case proto::KIND_NPC_PEDESTRIAN:
       case proto::KIND_NPC_VEHICLE: {
         proto::Route route =
-            make_wandering_route(area, get_default_speed_mps(placement.kind), random_);
+            make_wandering_route(area, get_default_speed_mps(placement.kind), random);
         route.set_weave_degrees(scenario_.weave_degrees);
         return game::make_npc(placement.kind, id, pose, route);
       }
@@ -326,6 +330,7 @@ class WorldGenerator {
   const Scenario& scenario_;
   ZoneMap zones_;
   RandomStream random_;
+  RandomStream npc_random_{scenario_.seed, "NPCs"};
   DoorMap doors_;
   std::map<proto::Kind, std::vector<ObjectId>> stocked_holders_;
   GeneratedWorld result_;
