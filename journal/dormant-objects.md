@@ -64,3 +64,28 @@ servers peaked at 1,001 MiB, against 601 to 634 in the plain festival on an idle
 invalid by its own generator-lag condition (12 ms against 2) and failed the timing criteria, with a
 move p99 of 3.7 s during checkpoints and 2.9 s outside them. It says nothing about latency either
 way; that needs an idle machine.
+
+## A restart with a million characters
+
+With 1,000,000 imported characters of 20 items, a restart of all replicas of 0.6.0 stalled input for 19.6 s, and a restore took 119 s, on six vCPUs.
+One thread decompressed, parsed and validated 21 million objects, although the checkpoint has a checksum. A restore did that five times.
+
+| Option | Verdict |
+|---|---|
+| Validate on several threads | Three replicas share the six vCPUs, so it gains at most 2 times. Only the restore does it. |
+| A list of ids and keys in a new field of the checkpoint | Each editor of a stored state, such as the erasure, would have to keep it consistent. Not built. |
+| **A summary in a skippable frame before each group** | Chosen. `pack_group` is its only writer, and `unpack_group` compares it with the contents. It makes the checkpoint about 15% larger. |
+| Page files beside the checkpoint, of which only the changed ones are written | Not built. A checkpoint is written in the background, and delayed no player in the study. Backups, dumps, archives and snapshots all read one file. It still costs its whole size in disk writes. |
+
+These are single runs on six CPUs of a machine with a load average of 60 to 85, so the CPU times say more than the durations.
+
+| | 0.6.0 | Summaries | Groups also in the order of their ids |
+|---|---|---|---|
+| Until the restarted city has partitions, s | 23.8 | 4.8, 5.4 | 4.2 |
+| CPU time of a replica until then, s | 16 to 26 | 4.2 to 4.9 | 3.5 to 4.0 |
+| Restore: duration; CPU time, s | Not rerun | 60; 66 | 45; 50 |
+
+The last restore also skips the contents when it erases membership versions. A backup of 0.6.0, which has no summaries, took 76 s.
+
+What remains of a load is the key index, with two strings per character, the users' rows, and three copies of the bytes. A restore still loads the state three times, reads
+every root three times, and inserts a million keys into the history's database, which alone is a tenth of its time.
