@@ -10,6 +10,7 @@
 #include "net/address.h"
 #include "net/asio_types.h"
 #include "net/openssl.h"
+#include "net/player_state_hint.h"
 
 namespace nimbara::net {
 
@@ -79,6 +80,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   [[nodiscard]] virtual std::size_t get_queued_byte_count() const = 0;
   [[nodiscard]] virtual std::size_t get_partial_byte_count() const { return 0; }
   [[nodiscard]] virtual std::optional<SegmentCounts> read_segment_counts() const { return {}; }
+  // These two are for an established player link, as in ConnectionPrefetcher.
+  [[nodiscard]] virtual PlayerStateHint get_state_hint() const { return {}; }
+  virtual void set_handler_state(std::span<const std::byte> /*bytes*/) {}
   // Returns null for a player link.
   [[nodiscard]] virtual ConcurrentSender make_concurrent_sender() { return {}; }
   // Returns null for a player link.

@@ -52,8 +52,12 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
 
   void flush() override {
     if (ping_payload_ && !stream_->is_blocked()) enqueue_pong();
+    state_hint_.prefetch_state();
     stream_->write_queue();
   }
+
+  [[nodiscard]] PlayerStateHint get_state_hint() const override { return state_hint_; }
+  void set_handler_state(std::span<const std::byte> bytes) override { handler_state_ = bytes; }
 
   [[nodiscard]] std::size_t get_queued_byte_count() const override {
     return stream_->get_queued_byte_count();
@@ -126,6 +130,7 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
   }
 
   ErrorCode transfer_socket() {
+    state_hint_ = stream_->get_state_hint();
     const int descriptor = socket_.release();
     const ErrorCode error = poller_.add_socket(
         descriptor, std::static_pointer_cast<PlayerConnection>(shared_from_this()));
@@ -148,10 +153,15 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
     }
   }
 
+  void prefetch_state() const override {
+    prefetch_range(this, this + 1);
+    state_hint_.prefetch_state();
+    prefetch_range(handler_state_);
+  }
+
   // A closing connection discards its input until the end of the stream, because closing a socket
   // with unread input sends a reset, which can destroy output that the peer has not read.
   void handle_readable(std::span<char> buffer) override {
-    stream_->prefetch_state();
     const ssize_t byte_count = poller_.read_socket(descriptor_, buffer);
     if (byte_count == 0) return fail("end of stream");
     if (byte_count > 0 && stream_->has_tls())
@@ -205,6 +215,8 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
       enqueue_frame(Opcode::pong, *std::exchange(ping_payload_, std::nullopt));
   }
 
+  PlayerStateHint state_hint_;
+  std::span<const std::byte> handler_state_;
   SocketPoller& poller_;
   HandshakePool* handshakes_;
   DownloadServer* download_server_;

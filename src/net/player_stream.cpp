@@ -8,8 +8,10 @@
 
 namespace nimbara::net {
 
-void PlayerStream::prefetch_state() const {
-  if (tls_) tls_->prefetch_state();
+PlayerStateHint PlayerStream::get_state_hint() const {
+  PlayerStateHint hint = tls_ ? tls_->get_state_hint() : PlayerStateHint{};
+  hint.stream = this;
+  return hint;
 }
 
 std::string PlayerStream::decrypt(std::string_view records, boost::beast::flat_buffer& plaintext) {
@@ -30,7 +32,6 @@ std::size_t PlayerStream::get_queued_byte_count() const {
 bool PlayerStream::is_blocked() const { return !output_.empty(); }
 
 void PlayerStream::write_queue() {
-  prefetch_state();
   if (descriptor_ < 0) return;
   const std::string_view bytes = take_wire_bytes();
   if (!output_.empty()) {

@@ -23,7 +23,7 @@ class PlayerStream {
       : tls_(std::move(tls)), descriptor_(descriptor) {}
 
   [[nodiscard]] bool has_tls() const { return tls_ != nullptr; }
-  void prefetch_state() const;
+  [[nodiscard]] PlayerStateHint get_state_hint() const;
   // See TlsSession::decrypt. Requires has_tls.
   [[nodiscard]] std::string decrypt(std::string_view records, boost::beast::flat_buffer& plaintext);
 

@@ -305,6 +305,19 @@ std::optional<SegmentCounts> SocketHost::read_segment_counts(ConnectionId id) {
   return link == nullptr ? std::nullopt : link->connection->read_segment_counts();
 }
 
+void SocketHost::prefetch_connection(ConnectionId id) {
+  constexpr std::size_t connection_byte_count = 640;  // Covers the fields that a send uses.
+  const Link* link = find_established_link(id);
+  if (link == nullptr) return;
+  const auto* bytes = reinterpret_cast<const char*>(link->connection.get());
+  prefetch_range(bytes, bytes + connection_byte_count);
+  link->state_hint.prefetch_state();
+}
+
+void SocketHost::set_handler_state(ConnectionId id, std::span<const std::byte> bytes) {
+  if (const Link* link = find_established_link(id)) link->connection->set_handler_state(bytes);
+}
+
 void SocketHost::schedule_busy_report(const std::vector<ConnectionId>& connections,
                                       BusyReport report) {
   std::vector<ConcurrentSender> senders;
@@ -356,6 +369,7 @@ void SocketHost::consume_cpu(Duration duration) {
 void SocketHost::handle_established(ConnectionId id, const PeerIdentity& peer) {
   Link& link = links_.at(id);
   link.is_established = true;
+  link.state_hint = link.connection->get_state_hint();
   link.is_replica = peer.role == Role::replica;
   if (process_ == nullptr) return;
   request_poll();

@@ -6,6 +6,7 @@
 #include <random>
 #include <vector>
 
+#include "core/connection_prefetcher.h"
 #include "core/containers.h"
 #include "core/ids.h"
 #include "core/segment_counter.h"
@@ -47,6 +48,7 @@ struct LoopState {
 
 class SocketHost final : public Host,
                          public SegmentCounter,
+                         public ConnectionPrefetcher,
                          public BusyReporter,
                          public StageHost,
                          private ConnectionObserver {
@@ -79,6 +81,8 @@ class SocketHost final : public Host,
   [[nodiscard]] std::size_t get_queued_byte_count(ConnectionId id) override;
   [[nodiscard]] std::size_t get_partial_byte_count(ConnectionId id) override;
   [[nodiscard]] std::optional<SegmentCounts> read_segment_counts(ConnectionId id) override;
+  void prefetch_connection(ConnectionId id) override;
+  void set_handler_state(ConnectionId id, std::span<const std::byte> bytes) override;
   void schedule_busy_report(const std::vector<ConnectionId>& connections,
                             BusyReport report) override;
   void run_in_background(WorkQueue queue, std::function<void()> work,
@@ -102,6 +106,7 @@ class SocketHost final : public Host,
     bool is_replica = false;
     bool is_established = false;
     std::size_t send_count = 0;  // Since the last flush_messages, which resets it.
+    PlayerStateHint state_hint;
   };
 
   void handle_established(ConnectionId id, const PeerIdentity& peer) override;

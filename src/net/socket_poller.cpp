@@ -150,6 +150,7 @@ bool SocketPoller::deliver_events() {
     // A handler may close its own socket or a later one.
     const std::shared_ptr<PolledSocket>& entry = sockets_[event.data.fd];
     const std::shared_ptr<PolledSocket> socket = entry;
+    if (entry && (event.events & EPOLLIN) != 0) socket->prefetch_state();
     if (entry && (event.events & EPOLLOUT) != 0) socket->handle_writable();
     if (!entry || event.events == EPOLLOUT) continue;
     socket->handle_readable(read_buffer_);

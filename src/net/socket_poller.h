@@ -18,6 +18,8 @@ namespace nimbara::net {
 class PolledSocket {
  public:
   virtual ~PolledSocket() = default;
+  // Starts loading what the other two read.
+  virtual void prefetch_state() const = 0;
   // Must call read_socket once, with `buffer`. Also reports an error or the end of the stream.
   virtual void handle_readable(std::span<char> buffer) = 0;
   // Follows a write that the socket did not accept whole, and may be called at other times.

@@ -3,10 +3,7 @@
 #include <openssl/err.h>
 #include <openssl/x509v3.h>
 
-#include <array>
 #include <cstring>
-
-#include "core/prefetch.h"
 
 namespace nimbara::net {
 namespace {
@@ -91,12 +88,8 @@ void TlsSession::append_close_notify() {
   if (SSL_shutdown(session_.get()) < 0) ERR_clear_error();
 }
 
-void TlsSession::prefetch_state() const {
-  // The parts of an SSL object that a record uses, in OpenSSL 3.0. Between them are the buffers and
-  // records of 31 further pipelines. With another layout the prefetch only gains less.
-  constexpr std::array<std::pair<int, int>, 3> ranges{{{0, 3'400}, {4'750, 4'900}, {7'300, 7'500}}};
-  const auto* bytes = reinterpret_cast<const char*>(session_.get());
-  for (const auto& [first, last] : ranges) prefetch_range(bytes + first, bytes + last);
+PlayerStateHint TlsSession::get_state_hint() const {
+  return {.tls_session = this, .bio = SSL_get_rbio(session_.get()), .ssl = session_.get()};
 }
 
 const X509& TlsSession::get_peer_certificate() const {

@@ -7,6 +7,7 @@
 
 #include "net/address.h"
 #include "net/openssl.h"
+#include "net/player_state_hint.h"
 
 namespace nimbara::net {
 
@@ -30,8 +31,7 @@ class TlsSession {
   [[nodiscard]] bool encrypt_into(std::string_view plaintext, boost::beast::flat_buffer& records);
   // Ends the output. Without that alert, a peer that reads to the end reports a truncation.
   void append_close_notify();
-  // Call it some time before decrypt or encrypt; cache misses are most of a small record's cost.
-  void prefetch_state() const;
+  [[nodiscard]] PlayerStateHint get_state_hint() const;
 
   // The records to send. The caller consumes them.
   [[nodiscard]] boost::beast::flat_buffer& get_output() { return output_; }

@@ -1,5 +1,6 @@
 #include "gateway/connection/frame_publisher.h"
 
+#include "core/prefetch.h"
 #include "protocol/codec/partition_map.h"
 
 namespace nimbara::gateway {
@@ -136,9 +137,22 @@ bool FramePublisher::needs_round(const Round& round) const {
   return character == nullptr || private_view_.has_unsent_pose(*character);
 }
 
+void FramePublisher::prefetch_frame(PrefetchStage stage, bool has_tile_updates) const {
+  if (character_index_ == absent_object_index) return;
+  const ObjectTable& store = context_.feeds.world.get_store();
+  if (stage == PrefetchStage::tables) store.prefetch_pointer(character_index_);
+  if (stage == PrefetchStage::headers) store.prefetch_element(character_index_);
+  if (stage == PrefetchStage::contents) {
+    const proto::ObjectData* data = store.get_element(character_index_).data.get();
+    if (data != nullptr) prefetch_range(data, data + 1);
+  }
+  view_.prefetch_tiles(stage, has_tile_updates);
+}
+
 void FramePublisher::prepare_round(const Object* character) {
   round_character_ = character;
   if (round_character_ == nullptr || !context_.definition.is_installed()) return;
+  character_index_ = ObjectTable::get_index(*character);
   follow_character(*round_character_);
   events_.prepare_round(*round_character_, *viewpoint_, subscription_.get_shards());
   if (private_view_.resolve_inspected_holder(

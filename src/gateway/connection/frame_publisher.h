@@ -61,6 +61,8 @@ class FramePublisher {
   [[nodiscard]] bool are_tile_updates_due(const Round& round) const {
     return make_frame_plan(context_.definition.get_policy(), round, view_phase_).has_tile_updates;
   }
+  // As in PlayerSession.
+  void prefetch_frame(PrefetchStage stage, bool has_tile_updates) const;
   // As in PlayerSession. Without `character` the round sends nothing.
   void prepare_round(const Object* character);
   void publish_round(const std::optional<Round>& round, FrameScratch& scratch, Instant now);
@@ -84,6 +86,7 @@ class FramePublisher {
   bool allows_incomplete_inventory_ = false;
   bool accepts_partial_world_fields_ = false;
   bool is_established_ = false;
+  ObjectIndex character_index_ = absent_object_index;  // At the latest round, for prefetching.
   const Object* round_character_ = nullptr;  // From prepare_round until the end of that round.
   const Object* viewpoint_ = nullptr;  // Likewise: the character, or the one that it spectates.
   std::uint64_t view_phase_ = 0;       // Sessions of equal phase get outer tiers in the same slots.

@@ -41,7 +41,13 @@ PlayerChannel::PlayerChannel(Environment& environment, ConnectionId connection,
 
 void PlayerChannel::send_message(const proto::FromGateway& message) {
   if (is_closed_) return;
-  std::string bytes = message.SerializeAsString();
+  // The transport inserts its header in place.
+  constexpr std::size_t max_header_byte_count = 14;
+  const std::size_t byte_count = message.ByteSizeLong();
+  std::string bytes;
+  bytes.reserve(byte_count + max_header_byte_count);
+  bytes.resize(byte_count);
+  message.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(bytes.data()));
   if (bytes.size() <= fragment_byte_count) {
     send_bytes(std::move(bytes));
   } else {

@@ -66,6 +66,11 @@ class PlayerSession {
   [[nodiscard]] bool are_tile_updates_due(const Round& round) const {
     return frames_.are_tile_updates_due(round);
   }
+  // Both only start loading what an input or the next frame reads.
+  void prefetch_character() const { login_.prefetch_character(); }
+  void prefetch_frame(PrefetchStage stage, bool has_tile_updates) const {
+    frames_.prefetch_frame(stage, has_tile_updates);
+  }
   // Call both once in every round that it needs, from a successful try_complete_join on. Without
   // `round` the second sends only a first frame.
   void prepare_round() { frames_.prepare_round(find_controlled_character()); }

@@ -90,6 +90,10 @@ bool SessionLogin::check_access(const Object& character) {
   return !denial;
 }
 
+void SessionLogin::prefetch_character() const {
+  if (verified_data_ != nullptr) context_.feeds.world.get_store().prefetch_element(verified_index_);
+}
+
 const Object* SessionLogin::find_controlled_character() {
   if (verified_data_ != nullptr &&
       verified_definition_change_count_ == context_.definition.get_change_count()) {

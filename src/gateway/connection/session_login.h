@@ -45,6 +45,8 @@ class SessionLogin {
   // Returns the character if the mirror shows that this session controls it. Ends the session if
   // the mirror shows that it no longer does.
   [[nodiscard]] const Object* find_controlled_character();
+  // Starts loading what find_controlled_character reads.
+  void prefetch_character() const;
   // Whether the session has ended by a denial that, unlike a kick or a ban, saved no logout.
   [[nodiscard]] bool is_denied_while_online() const { return is_denied_while_online_; }
 

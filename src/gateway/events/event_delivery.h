@@ -4,6 +4,7 @@
 // but never decides an audience.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <functional>
 #include <map>
 #include <span>
@@ -113,7 +114,7 @@ class EventDelivery {
   Signer sign_text_;
   MembershipHistory memberships_;
   PositionHistory positions_;
-  std::map<EventStream, Cursor> cursors_;
+  boost::container::small_flat_map<EventStream, Cursor, 2> cursors_;
   Instant start_time_;
   Instant round_time_;
   bool is_gap_pending_ = false;

@@ -44,7 +44,7 @@ void EventShards::update_shards(std::span<const ShardId> nearby_shards) {
   if (former_shards_.empty() && std::ranges::equal(nearby_shards, shards_)) return;
   for (const ShardId shard : nearby_shards_) former_shards_[shard] = {links_.get_time()};
   nearby_shards_.assign(nearby_shards.begin(), nearby_shards.end());
-  shards_ = nearby_shards_;
+  shards_.assign(nearby_shards.begin(), nearby_shards.end());
   for (auto entry = former_shards_.begin(); entry != former_shards_.end();) {
     if (is_nearby(entry->first) || check_completion(entry->first, entry->second)) {
       entry = former_shards_.erase(entry);

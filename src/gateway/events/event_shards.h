@@ -2,6 +2,7 @@
 // left before it had all their events up to then.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <map>
 #include <vector>
 
@@ -20,7 +21,9 @@ class EventShards {
   void add_route(std::span<const TrailStore::RoutePoint> points);
   // Call it before each round. It keeps the links to the former shards open.
   void update_shards(std::span<const ShardId> nearby_shards);
-  [[nodiscard]] std::span<const ShardId> get_shards() const { return shards_; }
+  [[nodiscard]] std::span<const ShardId> get_shards() const {
+    return {shards_.data(), shards_.size()};
+  }
   [[nodiscard]] bool has_former_shards() const { return !former_shards_.empty(); }
 
  private:
@@ -37,7 +40,7 @@ class EventShards {
   std::optional<ShardId> resumed_shard_;  // Until the first update_shards.
   std::vector<ShardId> nearby_shards_;
   std::map<ShardId, FormerShard> former_shards_;
-  std::vector<ShardId> shards_;
+  boost::container::small_vector<ShardId, 4> shards_;
 };
 
 }  // namespace nimbara::gateway

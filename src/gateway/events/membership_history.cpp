@@ -56,9 +56,9 @@ void MembershipHistory::observe_character(const RootCopy& character) {
   }
 
   character_id_ = character.object.id;
+  if (observed_data_ == character.object.data) return add_bound(point);
   const auto previous_data = std::exchange(observed_data_, character.object.data);
-  if (previous_data != observed_data_ &&
-      (!previous_data || previous_data->controller_state() != observed_data_->controller_state())) {
+  if (!previous_data || previous_data->controller_state() != observed_data_->controller_state()) {
     const ObjectId spectated_id = get_spectated_id();
     if (!state_.ParseFromString(observed_data_->controller_state())) state_.Clear();
     state_.clear_fields();

@@ -1,7 +1,6 @@
 #include "gateway/events/viewpoint_path.h"
 
 #include <algorithm>
-#include <limits>
 
 #include "core/planted_bugs.h"
 #include "game/transaction/constants.h"
@@ -36,8 +35,8 @@ std::optional<Tick> ViewpointPath::add_pose(const RootCopy& viewpoint,
   std::optional<Tick> seen_tick;
   if (object.id != id_ || has_skipped_steps ||
       (has_skipped_teleport && !is_bug_planted("path_omits_teleport"))) {
-    coarse_track_.samples.clear();
-    exact_track_.samples.clear();
+    coarse_track_.clear_samples();
+    exact_track_.clear_samples();
     if (object.id == id_ && object.tick != tick_ &&
         (has_skipped_teleport || layout == nullptr ||
          may_have_neared_district(object, *layout, slot_duration))) {
@@ -80,16 +79,26 @@ AudienceRelation ViewpointPath::get_relation(const proto::Event::Area& area,
                                                : relation;
 }
 
+void ViewpointPath::Track::clear_samples() {
+  latest_sample.reset();
+  earlier_samples.clear();
+}
+
 void ViewpointPath::Track::add_sample(const Pose& pose, Instant now) {
-  const double distance = samples.empty() || samples.back().instance != pose.instance
-                              ? std::numeric_limits<double>::infinity()
-                              : get_distance(samples.back().position, pose.position);
-  if (distance <= max_sample_radius) {
-    samples.back().radius = std::max(samples.back().radius, distance);
-    return;
+  constexpr Duration expiry_interval = 500ms;
+  if (latest_sample) {
+    const double distance = get_distance(latest_sample->position, pose.position);
+    if (latest_sample->instance == pose.instance && distance <= max_sample_radius) {
+      latest_sample->radius = std::max(latest_sample->radius, distance);
+      return;
+    }
+    earlier_samples.push_back(*latest_sample);
   }
-  samples.push_back({now, pose.instance, pose.position});
-  while (samples.size() > 1 && samples[1].time <= now - retention) samples.pop_front();
+  latest_sample = Sample{now, pose.instance, pose.position};
+  if (now < expiry_time) return;
+  expiry_time = now + expiry_interval;
+  while (earlier_samples.size() > 1 && earlier_samples[1].time <= now - retention)
+    earlier_samples.pop_front();
 }
 
 AudienceRelation ViewpointPath::Track::get_relation(const proto::Event::Area& area,
@@ -97,7 +106,9 @@ AudienceRelation ViewpointPath::Track::get_relation(const proto::Event::Area& ar
   const Vector3 center = from_proto(area.center());
   bool may_be_inside = false;
   bool may_be_outside = false;
-  for (const Sample& sample : std::views::reverse(samples)) {
+  for (std::size_t age = 0; latest_sample && age <= earlier_samples.size(); ++age) {
+    const Sample& sample =
+        age == 0 ? *latest_sample : earlier_samples[earlier_samples.size() - age];
     const bool is_same_instance = sample.instance == InstanceId{area.instance()};
     const double distance = get_distance(sample.position, center);
     may_be_inside |= is_same_instance && distance - sample.radius <= area.radius();

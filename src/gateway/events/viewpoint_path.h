@@ -29,13 +29,17 @@ class ViewpointPath {
     double radius = 0;  // Contains every position until the next sample.
   };
   struct Track {
+    void clear_samples();
     void add_sample(const Pose& pose, Instant now);
     [[nodiscard]] AudienceRelation get_relation(const proto::Event::Area& area,
                                                 Instant start_time) const;
 
     double max_sample_radius = 0;
     Duration retention{};
-    std::deque<Sample> samples{};
+    // Most calls of add_sample read no earlier sample, which would miss the cache.
+    std::optional<Sample> latest_sample{};
+    std::deque<Sample> earlier_samples{};
+    Instant expiry_time{};  // Of the next check for samples beyond `retention`.
   };
 
   // For a gap with at most one teleport.

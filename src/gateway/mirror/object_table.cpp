@@ -1,7 +1,5 @@
 #include "gateway/mirror/object_table.h"
 
-#include "core/prefetch.h"
-
 namespace nimbara::gateway {
 
 void ObjectTable::copy_changes(const Sources& sources, const WorldChanges& changes) {

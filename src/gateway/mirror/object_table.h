@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/check.h"
+#include "core/prefetch.h"
 #include "gateway/mirror/tile.h"
 #include "gateway/mirror/world_changes.h"
 
@@ -66,6 +67,13 @@ class ObjectTable {
   }
   [[nodiscard]] const ObjectRecord& get_element(ObjectIndex index) const {
     return *records_[index];
+  }
+  // The first starts loading what the second reads, and the second loads the element.
+  [[gnu::always_inline]] void prefetch_pointer(ObjectIndex index) const {
+    __builtin_prefetch(&records_[index]);
+  }
+  [[gnu::always_inline]] void prefetch_element(ObjectIndex index) const {
+    prefetch_range(std::span(records_[index].get(), 1));
   }
   // In these two, `object` is an element of a table.
   [[nodiscard]] static const ObjectRecord& get_record(const Object& object) {

@@ -7,6 +7,15 @@
 namespace nimbara::gateway {
 namespace {
 
+// A tile with so many views is probably in the cache.
+constexpr std::uint32_t min_cached_view_count = 16;
+
+[[gnu::always_inline]] inline void prefetch_headers(const ViewedTile& viewed) {
+  if (viewed.tile == nullptr) return;
+  prefetch_range(std::span(viewed.tile, 1));
+  prefetch_range(std::span(viewed.base.get(), 1));
+}
+
 bool is_near_tile(const FrameScope& scope, const TileKey& key) {
   return key.intersects_circle(
       scope.instance, scope.viewpoint,
@@ -73,6 +82,22 @@ void BaseLayer::visit_object_ids(Visitor visit) const {
     if (viewed.tile != nullptr) {
       std::ranges::for_each(viewed.base->get_members(), visit, &TileMember::id);
     }
+  }
+}
+
+// write_updates prefetches its states itself, since those of two views would displace each other.
+void BaseLayer::prefetch_tiles(PrefetchStage stage, bool has_tile_updates) const {
+  if (has_tile_updates) {
+    if (stage == PrefetchStage::tables) prefetch_range(tiles_);
+    if (stage != PrefetchStage::headers) return;
+    for (const ViewedTile& viewed : tiles_) prefetch_headers(viewed);
+    return;
+  }
+  for (const auto& [key, number, tile] : near_tiles_) {
+    if (stage == PrefetchStage::tables) prefetch_range(std::span(&tiles_[number], 1));
+    if (stage == PrefetchStage::headers) prefetch_headers(tiles_[number]);
+    if (stage == PrefetchStage::contents && tile->view_count < min_cached_view_count)
+      prefetch_range(tile->states);
   }
 }
 
@@ -197,10 +222,6 @@ void BaseLayer::add_tile(const FrameScope& scope, Tile& tile) {
 }
 
 void BaseLayer::add_tiles(const FrameScope& scope) {
-  for (const ViewedTile& viewed : tiles_) {
-    if (viewed.tile != nullptr) prefetch_range(std::span(viewed.tile, 1));
-    __builtin_prefetch(viewed.base.get());
-  }
   for (std::uint32_t number = 0; number < tiles_.size(); ++number) {
     if (tiles_[number].tile != nullptr) tiles_[number].tile->base_layer_number = number;
   }

@@ -50,6 +50,10 @@ struct ViewedTile {
   ElementSet distant_elements;  // The elements of `base` that the client lacks.
 };
 
+// A round passes a session through these while it writes the frames of earlier ones. A stage reads
+// only what the previous one has loaded, so the cache misses of several sessions overlap.
+enum class PrefetchStage : std::uint8_t { tables, headers, contents };
+
 class BaseLayer {
  public:
   struct NearTile {
@@ -63,6 +67,8 @@ class BaseLayer {
   BaseLayer(const BaseLayer&) = delete;
   BaseLayer& operator=(const BaseLayer&) = delete;
 
+  // Without `has_tile_updates`, only those of the near set.
+  void prefetch_tiles(PrefetchStage stage, bool has_tile_updates) const;
   // Adds and drops tiles, and writes the update of each.
   void write_updates(const FrameScope& scope, const FramePlan& plan);
   // Drops the tiles and the loose objects of the other instances, for a frame without updates.

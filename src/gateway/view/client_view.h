@@ -17,6 +17,9 @@ class ClientView {
 
   [[nodiscard]] std::size_t count_objects() const { return base_layer_.count_objects(); }
   [[nodiscard]] std::size_t count_near_objects() const { return base_layer_.count_near_objects(); }
+  void prefetch_tiles(PrefetchStage stage, bool has_tile_updates) const {
+    base_layer_.prefetch_tiles(stage, has_tile_updates);
+  }
   // Returns the radius of the latest near set, in view units.
   [[nodiscard]] float get_near_radius() const {
     return near_radius_ > 0 ? near_radius_ : policy_.near_radius;

@@ -59,7 +59,7 @@ class FeedPositions {
   SnapshotBarrier barrier_;
   // An entry is erased some time after it is reached.
   std::map<ShardId, ClientPosition> client_positions_;
-  boost::container::flat_map<ShardId, Term> sent_terms_;
+  boost::container::small_flat_map<ShardId, Term, 2> sent_terms_;
   std::vector<ShardId> withheld_shards_;
 };
 

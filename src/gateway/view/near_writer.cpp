@@ -70,13 +70,6 @@ void NearWriter::write_removals() {
     if (!key.intersects_circle(scope_.instance, scope_.center, radius)) continue;
     workspace_.tiles.push_back(tile);
     workspace_.tile_numbers.push_back(number);
-    prefetch_range(std::span(tile, 1));
-    __builtin_prefetch(&base_layer_.get_tile(number));
-  }
-  for (const std::uint32_t number : workspace_.tile_numbers) {
-    const ViewedTile& viewed = base_layer_.get_tile(number);
-    __builtin_prefetch(viewed.base.get());
-    prefetch_range(viewed.tile->states);
   }
   for (const std::uint32_t number : workspace_.tile_numbers) {
     const ViewedTile& viewed = base_layer_.get_tile(number);

@@ -8,6 +8,7 @@ constexpr auto get_id = [](const auto& member) { return member.header.id; };
 }  // namespace
 
 bool OwnGroupLayer::write_section(const FrameScope& scope, BaseLayer& base_layer) {
+  if (try_write_step(scope)) return false;
   MemberVector members = collect_members(scope, base_layer);
   ByteBuffer& output = scope.workspace.output;
   // A changed definition changes details without a tick, and only a record may repeat a tick.
@@ -32,6 +33,25 @@ bool OwnGroupLayer::write_section(const FrameScope& scope, BaseLayer& base_layer
   }
   members_ = std::move(members);
   return !has_same_members;
+}
+
+// It copies no pointer to the details, whose counter other threads write too.
+bool OwnGroupLayer::try_write_step(const FrameScope& scope) {
+  if (scope.own_group.size() != 1 || members_.size() != 1 || !scope.withheld.is_empty())
+    return false;
+  TileProxy& tiles = scope.workspace.world.get_tiles();
+  const auto [tile, element] = tiles.get_location(scope.viewer);
+  ElementState& sent_state = members_.front().state;
+  if (tile == nullptr || tile->states[element].get_version() != sent_state.get_version())
+    return false;
+  const ElementState state = tiles.get_state(*tile, element);
+  if (state == sent_state) return true;
+  ByteBuffer& output = scope.workspace.output;
+  const std::size_t start = begin_section(SectionType::own_rows, 0, output);
+  output.append_varint(0);
+  append_row(subtract_fields(state, std::exchange(sent_state, state)), std::nullopt, output);
+  output.end_sized_part(start);
+  return true;
 }
 
 OwnGroupLayer::MemberVector OwnGroupLayer::collect_members(const FrameScope& scope,

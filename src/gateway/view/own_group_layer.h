@@ -22,6 +22,8 @@ class OwnGroupLayer {
   };
   using MemberVector = boost::container::small_vector<Member, 1>;
 
+  // Writes the row of a lone viewer whose details are unchanged. Returns false for any other group.
+  [[nodiscard]] bool try_write_step(const FrameScope& scope);
   // Returns the members that the client may show, in the states that it may show.
   [[nodiscard]] MemberVector collect_members(const FrameScope& scope,
                                              const BaseLayer& base_layer) const;

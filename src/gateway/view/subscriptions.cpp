@@ -36,8 +36,7 @@ bool is_cell_within(const Topic& cell, Vector3 center, double radius) {
                                std::clamp(center.y, area.min_y, area.max_y), center.z}) <= radius;
 }
 
-template <typename Value>
-void sort_and_deduplicate(std::vector<Value>& values) {
+void sort_and_deduplicate(auto& values) {
   std::ranges::sort(values);
   values.erase(std::unique(values.begin(), values.end()), values.end());
 }

@@ -1,6 +1,7 @@
 // The feed topics that a session needs.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <optional>
 #include <span>
 #include <vector>
@@ -53,7 +54,9 @@ class ViewSubscription {
   // thread has yet to confirm. The end of an earlier subscription may still remove that object.
   [[nodiscard]] bool has_unconfirmed_objects(const Object& viewer) const;
   // Returns the ascending shards that may have objects of the view, the character's included.
-  [[nodiscard]] std::span<const ShardId> get_shards() const { return shards_; }
+  [[nodiscard]] std::span<const ShardId> get_shards() const {
+    return {shards_.data(), shards_.size()};
+  }
   // Returns whether the view may have objects that `shard` has in `area`.
   [[nodiscard]] bool may_show_region(ShardId shard, const Region& region) const;
 
@@ -72,7 +75,7 @@ class ViewSubscription {
   std::uint64_t definition_version_ = 0;  // For which cells_ was chosen.
   std::optional<Pose> center_;
   ShardId character_shard_{};
-  std::vector<ShardId> shards_;
+  boost::container::small_vector<ShardId, 4> shards_;
   TopicSet cells_;
   TopicSet group_topics_;
 };

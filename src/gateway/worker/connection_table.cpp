@@ -1,7 +1,6 @@
 #include "gateway/worker/connection_table.h"
 
 #include "core/check.h"
-#include "core/prefetch.h"
 #include "gateway/connection/account_requests.h"
 
 namespace nimbara::gateway {
@@ -12,6 +11,9 @@ PlayerConnection& ConnectionTable::add_connection(ConnectionId id,
   NIMBARA_CHECK(is_new, "connection {} was added twice", to_number(id));
   entry->second->token = std::move(token);
   add_entry(*entry->second);
+  // The members that an input uses precede those of the frames.
+  const std::span bytes = std::as_bytes(std::span(entry->second.get(), 1));
+  if (prefetcher_ != nullptr) prefetcher_->set_handler_state(id, bytes.first(bytes.size() / 2));
   return entry->second->connection;
 }
 
@@ -34,8 +36,8 @@ bool ConnectionTable::handle_message(ConnectionId id, std::string_view bytes,
   const auto entry = records_.find(id);
   if (entry == records_.end()) return true;
   Record& record = *entry->second;
-  // The members that an input uses precede those of the frames.
-  prefetch_range(&record, reinterpret_cast<const char*>(&record) + sizeof record / 2);
+  if (const PlayerSession* session = record.connection.find_session())
+    session->prefetch_character();
   const Instant now = context_.environment.get_time();
   if (!record.connection.handle_message(bytes, accepts_only_inputs, now)) return false;
   update_state(record);

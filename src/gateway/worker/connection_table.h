@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 
+#include "core/connection_prefetcher.h"
 #include "gateway/connection/player_connection.h"
 
 namespace nimbara::gateway {
@@ -19,13 +20,18 @@ enum class ConnectionState : std::uint8_t {
 
 class ConnectionTable {
  public:
-  explicit ConnectionTable(GatewayContext& context) : context_(context) {}
+  explicit ConnectionTable(GatewayContext& context)
+      : context_(context), prefetcher_(dynamic_cast<ConnectionPrefetcher*>(&context.environment)) {}
 
   // It keeps `token` for as long as the connection.
   PlayerConnection& add_connection(ConnectionId id, std::shared_ptr<const void> token);
   [[nodiscard]] PlayerConnection* find_connection(ConnectionId id);
   // Returns its token. Ignores an unknown `id`.
   std::shared_ptr<const void> remove_connection(ConnectionId id);
+  // Starts loading the transport's state of `id`, for a send.
+  void prefetch_transport(ConnectionId id) const {
+    if (prefetcher_ != nullptr) prefetcher_->prefetch_connection(id);
+  }
   // As in PlayerConnection. Ignores an unknown `id`.
   bool handle_message(ConnectionId id, std::string_view bytes, bool accepts_only_inputs);
   // Returns the redundant connections whose offers another worker has made, with their hellos.
@@ -145,6 +151,7 @@ class ConnectionTable {
   static void compact_list(StateList& list);
 
   GatewayContext& context_;
+  ConnectionPrefetcher* prefetcher_;  // Null without real sockets.
   HashMap<ConnectionId, std::unique_ptr<Record>> records_;
   std::set<ConnectionId> character_requesters_;
   std::map<ConnectionId, std::string> foreign_hellos_;

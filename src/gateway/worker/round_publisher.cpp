@@ -34,25 +34,36 @@ void RoundPublisher::abort_round() {
 
 void RoundPublisher::resume_round() {
   Environment& environment = context_.environment;
-  // The log then answers the new topics during the round.
   context_.feeds.flush_messages();
   Instant now = environment.get_time();
   Instant read_time = context_.feeds.links.get_urgent_read_time(now);
   if (is_early_round()) read_time = std::min(read_time, now + early_round_slice);
   for (; !remaining_connections_.empty(); remaining_connections_.pop_back()) {
     if (now >= read_time) return;
-    if (remaining_connections_.size() > 1) {
-      const PlayerConnection* next = remaining_connections_.end()[-2].connection;
-      nimbara::prefetch_range(next, next + 1);
-    }
+    prefetch_next_sessions();
     PlayerConnection& connection = *remaining_connections_.back().connection;
     PlayerSession* session = connection.find_session();
     if (session == nullptr) continue;
+    connections_.prefetch_transport(connection.get_channel().get_connection());
+    session->prepare_round();
+    if (connection.get_channel().is_closed()) continue;
     session->publish_round(round_, scratch_, start_time_);
     if (!holds_frames_) environment.flush_messages();
     now = std::max(now, connection.get_channel().get_send_time());
   }
   finish_round();
+}
+
+void RoundPublisher::prefetch_next_sessions() const {
+  auto next = remaining_connections_.rbegin() + 1;
+  for (const PrefetchStage stage :
+       {PrefetchStage::contents, PrefetchStage::headers, PrefetchStage::tables}) {
+    if (next == remaining_connections_.rend()) return;
+    if (const PlayerSession* session = next->connection->find_session())
+      session->prefetch_frame(stage, next->has_tile_updates);
+    ++next;
+  }
+  if (next != remaining_connections_.rend()) prefetch_range(next->connection, next->connection + 1);
 }
 
 // While a slot's steps arrive, first frames wait for its round. Each round also visits every
@@ -75,10 +86,9 @@ void RoundPublisher::prepare_round() {
       characters, [&](PlayerConnection& connection, std::size_t near_object_count) {
         PlayerSession& session = *connection.find_session();
         if (round_ && !session.needs_round(*round_)) return;
-        session.prepare_round();
         const bool is_cheap = !round_ || !session.are_tile_updates_due(*round_);
         remaining_connections_.push_back(
-            {&connection, near_object_count * (is_cheap ? tile_update_cost_factor : 1)});
+            {&connection, near_object_count * (is_cheap ? tile_update_cost_factor : 1), !is_cheap});
       });
   std::ranges::stable_sort(remaining_connections_, std::greater(), &RemainingConnection::priority);
   std::ranges::reverse(remaining_connections_);

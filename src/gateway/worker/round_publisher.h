@@ -38,9 +38,11 @@ class RoundPublisher {
   struct RemainingConnection {
     PlayerConnection* connection = nullptr;
     std::size_t priority = 0;  // Proportional to its near objects per cost of its frame.
+    bool has_tile_updates = false;
   };
 
   void prepare_round();
+  void prefetch_next_sessions() const;
   void finish_round();
 
   GatewayContext& context_;
