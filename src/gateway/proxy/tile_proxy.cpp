@@ -90,13 +90,12 @@ void TileProxy::discard_unheld_tiles() {
 // An unchanged tile keeps its snapshot, which the views of several rounds then share.
 void TileProxy::renew_snapshot(Tile& tile) const {
   tile.snapshot_round = get_round_number();
-  const auto has_stepped = [&](const StoredState& state) {
-    return state.is_uniform() &&
-           static_cast<std::uint32_t>(clocks_[state.get_clock_index()].tick) !=
-               tile.snapshot->states[&state - tile.states.data()][tick_field];
-  };
-  if (!std::exchange(tile.has_changed, false) && std::ranges::none_of(tile.states, has_stepped))
-    return;
+  // Clocks only advance, so the sum changes with any step.
+  std::uint32_t step_count = 0;
+  for (const StoredState& state : tile.states)
+    step_count += state.is_uniform() ? clocks_[state.get_clock_index()].step_count : 0;
+  const bool has_stepped = std::exchange(tile.snapshot_step_count, step_count) != step_count;
+  if (!std::exchange(tile.has_changed, false) && !has_stepped) return;
   std::vector<ElementState> states;
   states.reserve(tile.states.size());
   for (const StoredState& state : tile.states) states.push_back(state.evaluate_state(get_clocks()));

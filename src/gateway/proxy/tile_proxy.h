@@ -50,6 +50,7 @@ struct alignas(64) Tile {
   bool has_changed = true;         // Since `snapshot`, apart from the steps of uniform elements.
   SnapshotPointer snapshot;        // The latest one.
   RoundNumber snapshot_round = 0;  // The latest one in which `snapshot` was current.
+  std::uint32_t snapshot_step_count = 0;  // The sum over its uniform elements' clocks.
   // Each of these belongs to the named class, which validates it.
   std::uint32_t base_layer_number = 0;
   std::uint32_t near_selector_index = 0;

@@ -11,15 +11,27 @@ using ElementList = boost::container::small_vector<std::uint32_t, block_element_
 ElementList collect_edited_elements(FilteredSnapshot base, FilteredSnapshot target,
                                     std::size_t count) {
   ElementList elements;
-  if (base.snapshot.member_list == target.snapshot.member_list &&
-      base.distant_elements == target.distant_elements) {
-    return elements;
-  }
-  const auto get_version = [](FilteredSnapshot side, std::uint32_t element) {
-    return side.has_element(element) ? side.snapshot.states[element].get_version() : 0;
-  };
-  for (std::uint32_t element = 0; element < count; ++element) {
-    if (get_version(base, element) != get_version(target, element)) elements.push_back(element);
+  const bool has_same_members = base.snapshot.member_list == target.snapshot.member_list;
+  const std::span<const ElementState> base_states = base.snapshot.states;
+  for (std::size_t first = 0; first < count; first += block_element_count) {
+    const std::size_t end = std::min(count, first + block_element_count);
+    const ElementMask base_distant = base.distant_elements.get_block(first);
+    const ElementMask target_distant = target.distant_elements.get_block(first);
+    // Only used elements are distant, so equal members differ only in that.
+    ElementMask edited = base_distant ^ target_distant;
+    if (!has_same_members) {
+      edited = 0;
+      for (std::size_t element = first; element < end; ++element) {
+        const auto hide_if = [&](ElementMask distant, std::uint32_t version) {
+          return version & (static_cast<std::uint32_t>(distant >> (element - first) & 1U) - 1);
+        };
+        const std::uint32_t base_version = element < base_states.size() ? base_states[element].get_version() : 0;
+        const bool is_edited = hide_if(base_distant, base_version) != hide_if(target_distant, target.snapshot.states[element].get_version());
+        edited |= ElementMask{is_edited} << (element - first);
+      }
+    }
+    visit_elements(edited & ~ElementMask{0} >> (first + block_element_count - end),
+                   [&](std::uint32_t offset) { elements.push_back(first + offset); });
   }
   return elements;
 }
