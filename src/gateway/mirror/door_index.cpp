@@ -15,14 +15,12 @@ void DoorIndex::update_object(const Object& object) {
 
 void DoorIndex::remove_object(const Object& object) {
   if (game::get_kind(object) != proto::KIND_DOOR) return;
-  has_changed_ = true;
   doors_.erase(object.id);
   coupled_ids_.erase(object.id);
 }
 
-bool DoorIndex::refresh_coupled_doors(const ObjectStore& store) {
+void DoorIndex::refresh_coupled_doors(const ObjectStore& store) {
   for (const ObjectId id : coupled_ids_) doors_.update_door(store.get(id));
-  return std::exchange(has_changed_, false) || !coupled_ids_.empty();
 }
 
 bool DoorIndex::is_line_obstructed(const game::Terrain& terrain, const Pose& pose,

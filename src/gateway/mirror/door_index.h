@@ -11,9 +11,8 @@ class DoorIndex {
   // Both ignore an object that is not a door.
   void update_object(const Object& object);
   void remove_object(const Object& object);
-  // Follows the doors that move with a group. Returns whether any door may have changed since the
-  // previous call.
-  bool refresh_coupled_doors(const ObjectStore& store);
+  // Follows the doors that move with a group.
+  void refresh_coupled_doors(const ObjectStore& store);
 
   // By the same rule as an action's line of sight.
   [[nodiscard]] bool is_line_obstructed(const game::Terrain& terrain, const Pose& pose,
@@ -22,7 +21,6 @@ class DoorIndex {
  private:
   game::ObstacleGrid doors_;
   HashSet<ObjectId> coupled_ids_;
-  bool has_changed_ = false;
 };
 
 }  // namespace nimbara::gateway

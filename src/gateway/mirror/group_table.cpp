@@ -15,10 +15,9 @@ void GroupTable::invalidate_object(const ObjectStore& store, ObjectIndex index) 
 
 bool GroupTable::rebuild_groups(const ObjectStore& store) {
   if (invalid_indexes_.empty()) return false;
-  numbers_.resize(store.get_elements().size(), no_group);
   for (const ObjectIndex index : invalid_indexes_) {
     const Object& object = store.get_elements()[index];
-    if (numbers_[index] == no_group && object.id != ObjectId{} && !object.data->links().empty()) {
+    if (!numbers_.contains(index) && object.id != ObjectId{} && !object.data->links().empty()) {
       collect_group(store, index);
     }
   }
@@ -30,7 +29,7 @@ void GroupTable::dissolve_group(ObjectIndex member) {
   const GroupNumber number = find_group_number(member);
   if (number == no_group) return;
   for (const ObjectIndex index : std::exchange(groups_[number], {}).indexes) {
-    numbers_[index] = no_group;
+    numbers_.erase(index);
     invalid_indexes_.push_back(index);
   }
   unused_numbers_.push_back(number);
@@ -49,7 +48,7 @@ void GroupTable::collect_group(const ObjectStore& store, ObjectIndex member) {
   for (std::size_t next = 0; next < group.ids.size(); ++next) {
     const Object* object = store.find(group.ids[next]);
     // A linked object has another group only if the feed sent a link in one direction.
-    if (object == nullptr || numbers_[store.get_index(*object)] != no_group) continue;
+    if (object == nullptr || numbers_.contains(store.get_index(*object))) continue;
     numbers_[group.indexes.emplace_back(store.get_index(*object))] = number;
     for (const std::uint64_t link : object->data->links()) {
       if (visited_ids.insert(ObjectId{link}).second) group.ids.push_back(ObjectId{link});

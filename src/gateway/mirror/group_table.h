@@ -24,7 +24,8 @@ class GroupTable {
   bool rebuild_groups(const ObjectStore& store);
 
   [[nodiscard]] GroupNumber find_group_number(ObjectIndex index) const {
-    return index < numbers_.size() ? numbers_[index] : no_group;
+    const auto entry = numbers_.find(index);
+    return entry == numbers_.end() ? no_group : entry->second;
   }
   [[nodiscard]] const MirroredGroup& get_group(GroupNumber number) const { return groups_[number]; }
   // Exceeds every group number.
@@ -36,7 +37,7 @@ class GroupTable {
 
   std::vector<MirroredGroup> groups_;
   std::vector<GroupNumber> unused_numbers_;
-  std::vector<GroupNumber> numbers_;  // By ObjectIndex.
+  HashMap<ObjectIndex, GroupNumber> numbers_;  // Only members, since each version copies it.
   std::vector<ObjectIndex> invalid_indexes_;
 };
 

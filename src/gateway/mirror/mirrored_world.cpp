@@ -44,13 +44,13 @@ std::shared_ptr<const WorldVersion> MirroredWorld::make_version(bool ends_period
   changes_.has_groups = groups_.rebuild_groups(get_store());
   for (GroupTable::GroupNumber number = 0; number < groups_.get_number_limit(); ++number) {
     for (const ObjectIndex index : groups_.get_group(number).indexes) {
+      if (objects_with_steps_.contains(index)) continue;
       uniform_rows_.release_member(index);
       changes_.moved_objects.insert_index(index);
     }
   }
   tiles_.begin_round();
   changes_.has_former_links = former_links_.begin_round(tiles_.get_round_number());
-  changes_.has_doors = doors_.refresh_coupled_doors(get_store());
   std::vector<ObjectIndex> departed_roots = mirror_.get_locator().list_departed_roots();
   std::erase_if(departed_roots, [&](ObjectIndex index) {
     return tiles_.get_placement(index).tile == absent_tile_index;
@@ -87,7 +87,17 @@ void MirroredWorld::copy_changes(const WorldChanges& changes, WorldVersion& vers
   version.round_number = tiles_.get_round_number();
   version.period = tiles_.get_period();
   version.has_postures = tiles_.has_postures();
+  changes.doors.visit_indexes([&](ObjectIndex index) {
+    if (index < version.store.get_element_count() &&
+        version.store.get_element(index).id != ObjectId{})
+      version.doors.remove_object(version.store.get_element(index));
+  });
   version.store.copy_changes({records_, get_store().get_elements(), last_partitions_}, changes);
+  changes.doors.visit_indexes([&](ObjectIndex index) {
+    if (const Object& object = get_store().get_element(index); object.id != ObjectId{})
+      version.doors.update_object(object);
+  });
+  version.doors.refresh_coupled_doors(get_store());
   version.origins = mirror_.get_merged_store();
   const std::span tiles = tiles_.get_tiles();
   version.tiles.resize(tiles.size());
@@ -100,7 +110,6 @@ void MirroredWorld::copy_changes(const WorldChanges& changes, WorldVersion& vers
   if (changes.has_groups) version.groups = groups_;
   version.divided_links = collect_divided_links(get_store(), version.origins, groups_);
   if (changes.has_former_links) version.former_links = former_links_;
-  if (changes.has_doors) version.doors = doors_;
   version.nonexistent_ids = mirror_.get_locator().list_nonexistent_holders();
 }
 
@@ -158,7 +167,8 @@ void MirroredWorld::handle_upsert(ObjectIndex index, const Object* before) {
       (before->tick == object.tick ||
        (incremental_shard_ && mirror_.get_merged_store().get_source(index) == incremental_shard_));
   if (!is_continuous) histories_[index].continuity_id = ++last_continuity_id_;
-  doors_.update_object(object);
+  record_door_change(object, index);
+  if (before != nullptr) record_door_change(*before, index);
   field_filter_.handle_upsert(object, before);
   mark_holder_changed(object.id);
   mark_holder_changed(object.holder);
@@ -167,13 +177,17 @@ void MirroredWorld::handle_upsert(ObjectIndex index, const Object* before) {
 
 void MirroredWorld::handle_removal(ObjectIndex index) {
   mark_holder_changed(get_store().get_elements()[index].holder);
-  doors_.remove_object(get_store().get_elements()[index]);
+  record_door_change(get_store().get_element(index), index);
   field_filter_.remove_object(get_store().get_elements()[index]);
   groups_.invalidate_object(get_store(), index);
   former_links_.record_removal(get_store().get_elements()[index], tiles_.get_round_number() + 1);
   tiles_.remove_object(index);
   histories_[index] = {};
   changes_.changed_objects.insert_index(index);
+}
+
+void MirroredWorld::record_door_change(const Object& object, ObjectIndex index) {
+  if (game::get_kind(object) == proto::KIND_DOOR) changes_.doors.insert_index(index);
 }
 
 void MirroredWorld::mark_holder_changed(ObjectId holder) {

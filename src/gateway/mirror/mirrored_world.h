@@ -43,6 +43,7 @@ class MirroredWorld final : private MirrorObserver, private UniformRows::Policy 
   void mark_holder_changed(ObjectId holder);
   void choose_step_copying(ObjectIndex index);
   void renew_records();
+  void record_door_change(const Object& object, ObjectIndex index);
   void copy_changes(const WorldChanges& changes, WorldVersion& version) const;
 
   CityMirror mirror_;
@@ -52,7 +53,6 @@ class MirroredWorld final : private MirrorObserver, private UniformRows::Policy 
   TileTable tiles_;
   GroupTable groups_;
   FormerLinkTable former_links_;
-  DoorIndex doors_;
   VersionPool versions_;
   HashMap<ObjectId, std::size_t> holder_topic_counts_;
   IndexSet objects_with_steps_;  // As ObjectRecord::has_steps.

@@ -68,6 +68,7 @@ class ObjectTable {
   [[nodiscard]] const ObjectRecord& get_element(ObjectIndex index) const {
     return *records_[index];
   }
+  [[nodiscard]] std::size_t get_element_count() const { return records_.size(); }
   // The first starts loading what the second reads, and the second loads the element.
   [[gnu::always_inline]] void prefetch_pointer(ObjectIndex index) const {
     __builtin_prefetch(&records_[index]);

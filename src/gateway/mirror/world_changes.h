@@ -43,20 +43,20 @@ struct WorldChanges {
   void add_changes(const WorldChanges& other) {
     moved_objects.insert_indexes(other.moved_objects);
     changed_objects.insert_indexes(other.changed_objects);
+    doors.insert_indexes(other.doors);
     tiles.insert_indexes(other.tiles);
     has_tile_directory |= other.has_tile_directory;
     has_groups |= other.has_groups;
     has_former_links |= other.has_former_links;
-    has_doors |= other.has_doors;
   }
 
   IndexSet moved_objects;  // Only their pose, tick, posture, move sequence and partition.
   IndexSet changed_objects;
+  IndexSet doors;  // The changed objects that are or were doors.
   IndexSet tiles;
   bool has_tile_directory = false;
   bool has_groups = false;
   bool has_former_links = false;
-  bool has_doors = false;
 };
 
 }  // namespace nimbara::gateway

@@ -25,8 +25,11 @@ ElementList collect_edited_elements(FilteredSnapshot base, FilteredSnapshot targ
         const auto hide_if = [&](ElementMask distant, std::uint32_t version) {
           return version & (static_cast<std::uint32_t>(distant >> (element - first) & 1U) - 1);
         };
-        const std::uint32_t base_version = element < base_states.size() ? base_states[element].get_version() : 0;
-        const bool is_edited = hide_if(base_distant, base_version) != hide_if(target_distant, target.snapshot.states[element].get_version());
+        const std::uint32_t base_version =
+            element < base_states.size() ? base_states[element].get_version() : 0;
+        const bool is_edited =
+            hide_if(base_distant, base_version) !=
+            hide_if(target_distant, target.snapshot.states[element].get_version());
         edited |= ElementMask{is_edited} << (element - first);
       }
     }
