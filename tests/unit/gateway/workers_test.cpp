@@ -146,6 +146,32 @@ TEST_F(GatewayWorkersTest, LateWorkerDeliversEveryStepAndDelaysNoOther) {
 }
 
 // A round takes 64 ms, which is longer than a slot.
+// The worker's first round after the return has a version that still has the prop. The main thread
+// has removed it by then, because the log has ended the earlier subscription.
+TEST_F(GatewayWorkersTest, ViewAfterATeleportOmitsTheObjectsOfAnEndedSubscription) {
+  const ObjectId prop = get_log().add_object(proto::KIND_PROP, make_pose(5, 0));
+  start_threaded_gateway();
+  Player& viewer = log_in("ada", make_pose(0, 0));
+  SimulatedHost& worker = gateway_->get_stage("clients0");
+  const auto teleport_viewer = [&](const Pose& pose) {
+    teleport_player(viewer, pose);
+    const Object& character = get_log().get_object(viewer.get_client().get_character());
+    ASSERT_TRUE(cluster_.run_until([&] { return character.pose.position == pose.position; }, 1s));
+    cluster_.run_for(10ms);
+  };
+  // The log gets the end of the subscription after the next step.
+  gateway_->network_delay = {60ms, 60ms};
+  teleport_viewer(make_pose(1'500, 0));
+  worker.pause();
+  teleport_viewer(make_pose(0, 0));
+  cluster_.run_for(50ms);
+  worker.resume();
+  cluster_.run_for(1s);
+
+  EXPECT_EQ(viewer.removal_counts[prop], 1);
+  EXPECT_NE(viewer.get_client().find_object(prop), nullptr);
+}
+
 TEST_F(GatewayWorkersTest, OverloadedWorkerMergesRoundsAndStaysCurrent) {
   start_threaded_gateway();
   log_in_crowds();
