@@ -113,7 +113,7 @@ void MirroredWorld::copy_changes(const WorldChanges& changes, WorldVersion& vers
   version.nonexistent_ids = mirror_.get_locator().list_nonexistent_holders();
 }
 
-// Most steps are those of NPCs, whose pose no rule of a worker reads.
+// Most steps are those of NPCs, whose poses the workers read from the tiles.
 void MirroredWorld::choose_step_copying(ObjectIndex index) {
   const Object& object = get_store().get_element(index);
   changes_.changed_objects.insert_index(index);

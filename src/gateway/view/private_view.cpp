@@ -46,6 +46,21 @@ bool is_accessible(const Object& holder, const Object& character, double interac
          !is_locked(holder);
 }
 
+// Returns a copy, which is no element of the store. Until an NPC's holder topic has reached the
+// mirror, only its tile has its steps, to the nearest view unit.
+std::optional<Object> find_current_holder(WorldProxy& world, ObjectId id) {
+  const Object* stored = world.get_store().find(id);
+  if (stored == nullptr) return std::nullopt;
+  Object holder = *stored;
+  const auto [tile, element] =
+      world.has_steps(*stored) ? TileLocation{} : world.get_tiles().find_location(id);
+  if (tile == nullptr) return holder;
+  const auto [x, y, z] = world.get_tiles().get_state(*tile, element).get_position();
+  if (to_view_units(holder.pose.position) != Vector3{x, y, z})
+    holder.pose.position = {from_view_units(x), from_view_units(y), from_view_units(z)};
+  return holder;
+}
+
 // The view may be too narrow, or not yet loaded, to have the doors between the two.
 std::vector<Topic> list_inspection_topics(const Object& holder, const Pose& pose) {
   const auto [min_x, max_x] = std::minmax(pose.position.x, holder.pose.position.x);
@@ -172,9 +187,9 @@ bool PrivateView::resolve_inspected_holder(const ViewSubscription& view, LinkPro
   const std::vector<ShardId> nearby_shards =
       find_nearby_districts(links.get_layout(), {position.x, position.y, position.x, position.y},
                             std::int64_t{district_margin} + to_quanta(interaction_radius_m));
-  if (const Object* holder = world_.get_store().find(inspection_->holder)) {
+  if (const std::optional<Object> holder = find_current_holder(world_, inspection_->holder)) {
     // The copy from a stalled feed may be outdated, so it grants nothing.
-    const std::optional<ShardId> source = world_.get_source(*holder);
+    const std::optional<ShardId> source = world_.get_source(world_.get_store().get(holder->id));
     inspection_->is_resolved =
         to_meters(get_distance(holder->pose.position, position)) > interaction_radius_m ||
         !source || !links.get_feed(*source).is_stalled;
@@ -192,10 +207,10 @@ bool PrivateView::resolve_inspected_holder(const ViewSubscription& view, LinkPro
 void PrivateView::follow_inspection(const Object& character, double interaction_radius_m,
                                     const game::Terrain* terrain) {
   if (!inspection_ || !inspection_->is_accessible) return;
-  const Object* holder = world_.get_store().find(inspection_->holder);
+  const std::optional<Object> holder = find_current_holder(world_, inspection_->holder);
   inspection_->awaits_level = terrain == nullptr;
   inspection_->is_accessible =
-      holder != nullptr && is_accessible(*holder, character, interaction_radius_m) &&
+      holder && is_accessible(*holder, character, interaction_radius_m) &&
       (terrain == nullptr || can_see_holder(world_, *terrain, character, *holder));
   if (!inspection_->is_accessible) {
     inspection_topic_.replace_topics({});

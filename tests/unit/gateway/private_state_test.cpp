@@ -100,6 +100,16 @@ TEST_F(PrivateStateTest, LockEndsAndRefusesAnInspection) {
   EXPECT_THAT(inspect_holder(player, stash).contents, testing::IsEmpty());
 }
 
+// Each stays in its tile, so only its steps tell its position.
+TEST_F(PrivateStateTest, InspectionOfAnNpcVehicleDependsOnItsPresentPosition) {
+  const Player& player = log_in("ada", make_pose(30, 30));
+  const ObjectId arriving = get_log().add_object(proto::KIND_NPC_VEHICLE, make_pose(5, 31, 5));
+  const ObjectId leaving = get_log().add_object(proto::KIND_NPC_VEHICLE, make_pose(31, 30, 0, 4));
+  cluster_.run_for(4s);
+  EXPECT_TRUE(inspect_holder(player, arriving).is_accessible);
+  EXPECT_FALSE(inspect_holder(player, leaving).is_accessible);
+}
+
 TEST_F(PrivateStateTest, RefusesInspectionThroughAWall) {
   proto::Building& wall = *get_log().definition.add_buildings();
   *wall.mutable_footprint() = to_proto(Rectangle{to_quanta(12), 0, to_quanta(13), to_quanta(30)});
