@@ -19,11 +19,9 @@ class GatewayChooser {
   void install_advice(const proto::FromGateway::Advice& advice);
   // A configured address may differ from the advertised one in letter case or a default port.
   [[nodiscard]] std::string get_configured_spelling(const std::string& address) const;
-  [[nodiscard]] bool has_advice() const { return !advised_addresses_.empty(); }
   // For `duration` and up to half as long again, so that clients don't return together.
   void avoid_gateway(const std::string& address, Duration duration);
   void clear_avoidance() { avoidance_end_times_.clear(); }
-  [[nodiscard]] bool is_avoided(const std::string& address) const;
 
   // Returns the best advised gateway other than `active` that is not avoided.
   [[nodiscard]] std::optional<std::string> find_advised_gateway(const std::string& active) const;
@@ -39,6 +37,7 @@ class GatewayChooser {
   [[nodiscard]] Duration draw_delay(Duration limit);
 
  private:
+  [[nodiscard]] bool is_avoided(const std::string& address) const;
   [[nodiscard]] std::vector<std::string> collect_addresses() const;
 
   Environment& environment_;

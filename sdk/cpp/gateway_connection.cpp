@@ -56,7 +56,7 @@ void GatewayConnection::send_ping(std::uint32_t shard,
 }
 
 void GatewayConnection::send_deactivation() {
-  has_welcome_ = false;
+  has_welcome_ = is_slow_ = is_move_advised_ = false;
   ping_time_.reset();
   // A connection that is still dialling was never activated, and no answer would come.
   if (!is_connected_) return;
@@ -91,11 +91,10 @@ GatewayConnection::ReadStatus GatewayConnection::read_message(std::string_view b
     return ReadStatus::consumed;
   }
   const auto read_status = [this](const auto& status) {
-    session_count_ = status.session_count();
     log_silence_ = std::chrono::milliseconds(status.log_silence_ms());
     shard_ = status.shard();
     is_slow_ = status.is_slow();
-    min_delay_ = std::chrono::milliseconds(status.min_delay_ms());
+    is_move_advised_ = status.is_move_advised();
     max_delay_ = std::chrono::milliseconds(status.max_delay_ms());
   };
   if (message.has_frame()) {

@@ -31,10 +31,9 @@ class GatewayConnection {
   // When the gateway last had an answer from the log, as far as the client knows.
   [[nodiscard]] Instant get_progress_time() const { return receive_time_ - log_silence_; }
   [[nodiscard]] Duration get_log_silence() const { return log_silence_; }
-  // The gateway's active connections, from its latest message.
-  [[nodiscard]] std::uint32_t get_session_count() const { return session_count_; }
+  // These three are from the latest frame or heartbeat.
   [[nodiscard]] bool is_slow() const { return is_slow_; }
-  [[nodiscard]] Duration get_min_delay() const { return min_delay_; }
+  [[nodiscard]] bool is_move_advised() const { return is_move_advised_; }
   [[nodiscard]] Duration get_max_delay() const { return max_delay_; }
   // Returns the round trip of a standby's latest answer.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
@@ -76,6 +75,7 @@ class GatewayConnection {
   std::string address_;
   std::string advertised_address_;
   bool is_slow_ = false;
+  bool is_move_advised_ = false;
   bool is_connected_ = false;
   bool has_welcome_ = false;
   bool is_view_stalled_ = false;
@@ -86,10 +86,8 @@ class GatewayConnection {
   std::optional<Instant> ping_time_;  // The time of the first ping since the latest heartbeat.
   Duration round_trip_{};
   Duration log_silence_{};
-  Duration min_delay_{};
   Duration max_delay_{};
   std::size_t peak_byte_count_ = 0;
-  std::uint32_t session_count_ = 0;
   std::uint32_t shard_ = 0;
   std::uint32_t pending_deactivation_count_ = 0;
   std::uint64_t original_byte_count_ = 0;

@@ -261,6 +261,7 @@ void GatewayPair::handle_standby_message(GatewayConnection& standby, std::string
   }
   if (active_) policy_.record_heartbeat(message.heartbeat(), standby, *active_, shard_);
   if (was_ready) return;
+  redials_.record_standby_answer(standby.get_dial_time(), standby.get_receive_time());
   tokens_.record_acceptance();
   redials_.restart_backoff();
   if (standby.get_shard() != shard_) standby.send_ping(shard_);
@@ -274,23 +275,27 @@ void GatewayPair::handle_candidate_message(GatewayConnection& candidate, std::st
     return drop_candidate();
   }
   // The standby may have taken over meanwhile, at the same gateway.
-  if (!active_ || active_->get_advertised_address() == candidate.get_address()) {
+  if (!active_ ||
+      (!trial_end_time_ && active_->get_advertised_address() == candidate.get_address())) {
     environment_.close(candidate.get_id());
     return candidate_.reset();
   }
   if (trial_end_time_ && !evaluate_trial(candidate, message.heartbeat())) return;
   if (standby_) environment_.close(standby_->get_id());
   standby_ = std::exchange(candidate_, std::nullopt);
+  has_trial_standby_ = trial_end_time_.has_value();
   policy_.forget_standby();
-  standby_->send_ping(shard_);
+  if (active_) policy_.record_heartbeat(message.heartbeat(), *standby_, *active_, shard_);
+  if (standby_->get_shard() != shard_) standby_->send_ping(shard_);
   listener_.handle_event({ConnectionEvent::Type::standby_ready, get_standby_address()});
 }
 
 void GatewayPair::handle_advice(const proto::FromGateway::Advice& advice) {
   chooser_.install_advice(advice);
-  policy_.delay_move();
-  is_redirected_ = !proof_ && std::exchange(accepts_redirect_, false) &&
-                   !advice.addresses().empty() && advice.addresses(0) != advice.sender_address();
+  const bool is_move =
+      !advice.addresses().empty() && advice.addresses(0) != advice.sender_address();
+  if (!is_move) policy_.delay_move();
+  is_redirected_ = !proof_ && std::exchange(accepts_redirect_, false) && is_move;
   if (is_redirected_ && redials_.has_slow_answer()) chooser_.clear_avoidance();
 }
 
@@ -327,7 +332,7 @@ void GatewayPair::handle_close(const Close& close) {
 
 // Call it before the standby takes over.
 void GatewayPair::record_switch(SwitchCause cause) {
-  const bool is_planned = cause == SwitchCause::advice || cause == SwitchCause::session_count;
+  const bool is_planned = cause == SwitchCause::advice;
   const std::string former_address = std::exchange(
       faulty_address_, is_planned || !proof_ ? std::string() : get_advertised_active_address());
   const bool is_return =

@@ -90,15 +90,19 @@ class GatewayPair {
   [[nodiscard]] Instant check_active(Instant now);
   [[nodiscard]] Instant check_standby(Instant now);
   [[nodiscard]] Instant check_candidate(Instant now);
-  // Returns for how long neither the active gateway nor the standby has made progress.
-  [[nodiscard]] Duration get_stall_duration(Instant now) const;
+  // Returns for how long neither the active gateway nor the standby has advanced `get_time`, or 0
+  // while a standby is being dialled.
+  [[nodiscard]] Duration get_stall_duration(
+      Instant now,
+      Instant (GatewayConnection::*get_time)() const = &GatewayConnection::get_progress_time) const;
   // During a stall, dials the other gateways in turn, each as a trial candidate.
   void start_trial_if_due(Instant now);
   // While both gateways are silent, dials further ones without awaiting an answer, since more of
   // them may have failed together. Returns its next deadline.
   [[nodiscard]] Instant check_parallel_dials(Instant now);
-  // Returns the gateways in turn, except those to which a connection is open.
-  [[nodiscard]] std::optional<std::string> choose_unused_address();
+  // Returns the gateways in turn, except those to which a connection is open. Silent connections
+  // may have lost only their own path, so their gateways come last.
+  [[nodiscard]] std::optional<std::string> choose_trial_address(Instant now);
   // Makes `connection` the trial candidate if it is one of them.
   void promote_parallel_dial(ConnectionId connection);
   void close_parallel_dials();
@@ -122,6 +126,7 @@ class GatewayPair {
   bool is_closed_ = false;
   bool has_sent_hello_ = false;
   bool is_cancelling_ = false;
+  bool has_trial_standby_ = false;  // The latest candidate that has become the standby was a trial.
   bool accepts_redirect_ = true;
   bool is_redirected_ = false;              // The active gateway closes the connection next.
   Instant candidate_time_;                  // The time of the next search for a better standby.

@@ -1,5 +1,6 @@
 // The pings and timeouts of a GatewayPair's connections.
 #include <algorithm>
+#include <functional>
 
 #include "gateway_pair.h"
 
@@ -12,7 +13,7 @@ constexpr Duration active_ping_interval = 500ms;
 constexpr Duration min_overload_delay = 250ms;
 constexpr Duration overload_ping_interval = 1s;
 constexpr Duration standby_ping_interval = 2s;
-// The interval of a standby's pings beside a slow gateway.
+// The interval of a standby's pings while the active gateway tells the client to leave.
 constexpr Duration comparison_interval = 300ms;
 constexpr int round_trips_per_comparison = 4;  // So the pings cost an overloaded standby little.
 // For an established connection with no better alternative.
@@ -65,6 +66,14 @@ Instant GatewayPair::check_active(Instant now) {
 
 Instant GatewayPair::check_standby(Instant now) {
   if (!standby_) return Instant::max();
+  // A second connection to the active gateway serves only to replace a silent one.
+  if (has_trial_standby_ && active_ && standby_->get_address() == active_->get_address() &&
+      now - active_->get_receive_time() < min_trial_stall) {
+    environment_.close(standby_->get_id());
+    has_trial_standby_ = false;
+    drop_standby("", /*was_ready=*/false);
+    return Instant::max();
+  }
   const Duration timeout = redials_.get_connect_timeout(options_.gateway_addresses.size(), now);
   const Instant abandon_time = standby_->get_receive_time() + get_timeout(*standby_, timeout);
   if (now >= abandon_time) {
@@ -72,7 +81,8 @@ Instant GatewayPair::check_standby(Instant now) {
     drop_standby("the gateway is silent", standby_->is_authenticated());
     return Instant::max();
   }
-  const bool is_comparing = active_ && active_->is_slow() && !standby_->is_ping_pending();
+  const bool is_comparing =
+      active_ && (active_->is_slow() || active_->is_move_advised()) && !standby_->is_ping_pending();
   const Duration interval =
       is_comparing ? std::clamp(round_trips_per_comparison * standby_->get_round_trip(),
                                 comparison_interval, standby_ping_interval)
@@ -100,8 +110,7 @@ Instant GatewayPair::check_candidate(Instant now) {
   }
   trial_end_time_.reset();
   start_trial_if_due(now);
-  if (candidate_ || !chooser_.has_advice() || !active_ || !standby_ ||
-      now < policy_.get_move_time() || now < candidate_time_)
+  if (candidate_ || !active_ || !standby_ || now < policy_.get_move_time() || now < candidate_time_)
     return Instant::max();
   candidate_time_ = now + active_ping_interval;
   const auto address = chooser_.find_advised_gateway(active_->get_advertised_address());
@@ -110,19 +119,26 @@ Instant GatewayPair::check_candidate(Instant now) {
   return Instant::max();
 }
 
-Duration GatewayPair::get_stall_duration(Instant now) const {
-  if (!active_ || !standby_ || !standby_->is_authenticated()) return {};
-  return now - std::max(active_->get_progress_time(), standby_->get_progress_time());
+Duration GatewayPair::get_stall_duration(Instant now,
+                                         Instant (GatewayConnection::*get_time)() const) const {
+  if (!active_ || !proof_) return {};
+  const Instant time = std::invoke(get_time, *active_);
+  if (!standby_) {
+    const bool is_only_gateway = !chooser_.has_alternative(active_->get_advertised_address());
+    return is_only_gateway && active_->is_authenticated() ? now - time : Duration{};
+  }
+  return standby_->is_authenticated() ? now - std::max(time, std::invoke(get_time, *standby_))
+                                      : Duration{};
 }
 
 void GatewayPair::start_trial_if_due(Instant now) {
   const Duration stall_duration = get_stall_duration(now);
-  if (!active_ || !standby_ || stall_duration < min_trial_stall) return next_trial_time_.reset();
+  if (stall_duration < min_trial_stall) return next_trial_time_.reset();
   if (!next_trial_time_) next_trial_time_ = now + chooser_.draw_delay(trial_spread);
   if (now < *next_trial_time_) return;
   const Duration interval = std::min(stall_duration, max_trial_interval);
   next_trial_time_ = now + interval + chooser_.draw_delay(interval / 2);
-  const auto address = choose_unused_address();
+  const auto address = choose_trial_address(now);
   if (!address) return;
   candidate_.emplace(environment_, *address);
   trial_end_time_ = now + trial_timeout;
@@ -130,11 +146,11 @@ void GatewayPair::start_trial_if_due(Instant now) {
 
 // Gateways without the log still send heartbeats, so an outage of the log causes no such dial.
 Instant GatewayPair::check_parallel_dials(Instant now) {
-  if (!active_ || !standby_ || !standby_->is_authenticated() ||
-      now - std::max(active_->get_receive_time(), standby_->get_receive_time()) < min_trial_stall) {
+  const Duration silence = get_stall_duration(now, &GatewayConnection::get_receive_time);
+  if (silence < min_trial_stall) {
     close_parallel_dials();
     parallel_dial_count_ = 0;
-    return Instant::max();
+    return silence > Duration{} ? now + min_trial_stall - silence : Instant::max();
   }
   if (!parallel_dials_.empty() && now >= parallel_dial_time_ + trial_timeout)
     close_parallel_dials();
@@ -142,7 +158,7 @@ Instant GatewayPair::check_parallel_dials(Instant now) {
       (candidate_ && candidate_->is_authenticated()))
     return Instant::max();
   if (now < parallel_dial_time_) return parallel_dial_time_;
-  const auto address = choose_unused_address();
+  const auto address = choose_trial_address(now);
   if (!address) return Instant::max();
   parallel_dials_.emplace_back(environment_, *address);
   ++parallel_dial_count_;
@@ -159,16 +175,21 @@ void GatewayPair::promote_parallel_dial(ConnectionId connection) {
   trial_end_time_ = environment_.get_time() + trial_timeout;
 }
 
-std::optional<std::string> GatewayPair::choose_unused_address() {
-  std::vector<std::string> used_addresses;
-  for (const Connection* connection : {&active_, &standby_, &candidate_}) {
+std::optional<std::string> GatewayPair::choose_trial_address(Instant now) {
+  std::vector<std::string> dialled_addresses;
+  if (candidate_) dialled_addresses.push_back(candidate_->get_address());
+  for (const GatewayConnection& dial : parallel_dials_)
+    dialled_addresses.push_back(dial.get_address());
+  std::vector<std::string> used_addresses = dialled_addresses;
+  for (const Connection* connection : {&active_, &standby_}) {
     if (!*connection) continue;
     used_addresses.push_back((*connection)->get_address());
     used_addresses.push_back((*connection)->get_advertised_address());
   }
-  for (const GatewayConnection& dial : parallel_dials_)
-    used_addresses.push_back(dial.get_address());
-  return chooser_.choose_other_address(used_addresses);
+  if (auto address = chooser_.choose_other_address(used_addresses)) return address;
+  if (get_stall_duration(now, &GatewayConnection::get_receive_time) < min_trial_stall)
+    return std::nullopt;
+  return chooser_.choose_other_address(dialled_addresses);
 }
 
 void GatewayPair::close_parallel_dials() {
@@ -180,7 +201,7 @@ bool GatewayPair::evaluate_trial(const GatewayConnection& candidate,
                                  const proto::FromGateway::Heartbeat& heartbeat) {
   const Instant now = candidate.get_receive_time();
   const bool has_shard = candidate.get_shard() == shard_;
-  if (!standby_ || get_stall_duration(now) < min_trial_stall ||
+  if (get_stall_duration(now) < min_trial_stall ||
       (has_shard && candidate.get_log_silence() >= min_trial_stall)) {
     trial_end_time_ = now;
     return false;
@@ -188,7 +209,7 @@ bool GatewayPair::evaluate_trial(const GatewayConnection& candidate,
   const bool has_lead = get_stall_duration(now) - candidate.get_log_silence() >= min_trial_lead;
   if (!has_shard || !(heartbeat.is_log_stable() || has_lead)) return false;
   // Otherwise the advice would restore the former standby before the switch.
-  chooser_.avoid_gateway(standby_->get_advertised_address(), failure_avoidance);
+  if (standby_) chooser_.avoid_gateway(standby_->get_advertised_address(), failure_avoidance);
   policy_.delay_move();
   return true;
 }

@@ -17,7 +17,9 @@ constexpr int timeout_per_answer_delay = 4;
 
 Duration RedialSchedule::get_connect_timeout(std::size_t address_count, Instant now) const {
   const std::size_t pass_count = timeout_count_ / std::max<std::size_t>(2, address_count);
-  const Duration delay = now < answer_time_ + 2 * max_timeout ? answer_delay_ : Duration{};
+  const Duration delay = now < answer_time_ + 2 * max_timeout
+                             ? answer_delay_
+                             : min_answer_delay_.value_or(Duration{}) / 2;
   return std::clamp(timeout_per_answer_delay * delay,
                     min_timeout * (1 << std::min(pass_count, max_timeout_doubling_count)),
                     max_timeout);

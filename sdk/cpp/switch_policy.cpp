@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cmath>
 
 namespace nimbara::sdk {
 namespace {
@@ -41,31 +40,11 @@ constexpr Duration max_poll_interval = 500ms;
 constexpr Duration max_jitter_timeout = 400ms;
 constexpr Duration max_timely_round_trip = 150ms;
 constexpr Duration late_answer_memory = 15s;
-// A gateway is slower than another if its delay is higher by this, and by three quarters.
+// The client follows no advice to a standby whose delay and round trip are this much higher.
 constexpr Duration delay_margin = 25ms;
-// More clients may overload a standby above this delay, so it must be several times faster.
-constexpr Duration max_healthy_delay = 100ms;
-constexpr int overload_margin_factor = 4;
-// Outlasts the wait for the next turn of a paced departure.
-constexpr Duration slow_standby_avoidance = 30s;
-// The minimum lets a later frame confirm the delay. The spread spares the standby a burst.
-constexpr Duration min_departure_delay = 150ms;
-constexpr Duration departure_spread = 500ms;
-// The interval between two departures doubles, until there is none for max_departure_interval.
-constexpr Duration min_departure_interval = 2s;
-constexpr Duration max_departure_interval = 64s;
-// Sessions move while the active gateway's count exceeds this multiple of the standby's, plus the
-// margin. Each period moves the given fraction of the sessions that would equalize the two.
-constexpr double max_session_ratio = 1.2;
-constexpr double session_count_margin = 16;
-constexpr Duration rebalancing_period = 1'500ms;
-constexpr double rebalancing_fraction = 0.25;
 constexpr Duration max_move_delay = 3s;
 constexpr Duration min_move_interval = 5s;
-
-Duration get_standby_delay(const GatewayConnection& standby) {
-  return standby.get_max_delay() + standby.get_round_trip();
-}
+constexpr Duration min_departure_interval = 2s;  // Gateways limit the rate of deactivations.
 
 Duration choose_switch_delay(const GatewayConnection& active, const GatewayConnection& standby,
                              bool has_active_failed) {
@@ -83,7 +62,7 @@ Duration choose_switch_delay(const GatewayConnection& active, const GatewayConne
 }  // namespace
 
 const char* get_cause_name(SwitchCause cause) {
-  constexpr std::array names{"closed", "silence", "slow", "advice", "recovery", "session_count"};
+  constexpr std::array names{"closed", "silence", "slow", "advice", "recovery"};
   return names.at(static_cast<std::size_t>(cause));
 }
 
@@ -133,31 +112,15 @@ void SwitchPolicy::record_heartbeat(const proto::FromGateway::Heartbeat& heartbe
     standby_.switch_delay = choose_switch_delay(active, standby, has_active_failed);
     active.send_ping(shard, /*padding_byte_count=*/0);
   }
-  standby_.is_swap_due = false;
-  // A planned departure survives a lag, which the clients that left first may have caused.
-  if (!is_usable) standby_.departure.reset();
-  if (!is_usable || !active.has_welcome() || heartbeat.is_lagging()) return;
-  plan_departure(active, standby);
-  standby_.is_swap_due = !heartbeat.is_recovering() && decide_rebalancing(active, standby);
+  standby_.due_swap = is_usable ? decide_swap(heartbeat, active, standby) : std::nullopt;
 }
 
 std::optional<SwitchCause> SwitchPolicy::take_swap(const GatewayConnection& active) {
-  if (std::exchange(standby_.is_swap_due, false))
-    return chooser_.has_advice() ? SwitchCause::advice : SwitchCause::session_count;
-  const Instant now = active.get_receive_time();
-  if (!standby_.departure || now < standby_.departure->time) return std::nullopt;
-  const Duration threshold = standby_.departure->threshold;
-  standby_.departure.reset();
-  if (active.get_min_delay() <= threshold) return std::nullopt;
-  if (now > departure_time_ + max_departure_interval) departure_interval_ = {};
-  departure_interval_ =
-      std::clamp(2 * departure_interval_, min_departure_interval, max_departure_interval);
-  departure_time_ = now + departure_interval_ + chooser_.draw_delay(departure_interval_ / 2);
-  // After a repeated departure, an early return would probably cause the next one.
-  const bool is_repeated = departure_interval_ > min_departure_interval;
-  move_time_ =
-      std::max(move_time_, now + (is_repeated ? max_departure_interval : min_move_interval));
-  return SwitchCause::slow;
+  const std::optional<SwitchCause> cause = std::exchange(standby_.due_swap, std::nullopt);
+  if (!cause || (cause == SwitchCause::slow && !active.is_slow())) return std::nullopt;
+  departure_time_ = active.get_receive_time() + min_departure_interval;
+  move_time_ = active.get_receive_time() + min_move_interval;
+  return cause;
 }
 
 Instant SwitchPolicy::probe_standby(const GatewayConnection& active, GatewayConnection& standby,
@@ -189,48 +152,23 @@ Instant SwitchPolicy::get_suspicion_time(const GatewayConnection& active, Instan
          std::max(silence_timeout_ - min_switch_delay, std::min(2 * longest_gap_, limit));
 }
 
-void SwitchPolicy::plan_departure(const GatewayConnection& active,
-                                  const GatewayConnection& standby) {
+std::optional<SwitchCause> SwitchPolicy::decide_swap(const proto::FromGateway::Heartbeat& heartbeat,
+                                                     const GatewayConnection& active,
+                                                     const GatewayConnection& standby) const {
   const Instant now = standby.get_receive_time();
-  if (active.is_slow()) standby_search_end_time_ = now + slow_standby_avoidance;
-  if (standby_.departure || now < departure_time_) return;
-  const Duration delay = standby.get_max_delay();
-  const Duration margin = delay > max_healthy_delay ? overload_margin_factor * delay
-                                                    : std::max(delay_margin, 3 * delay / 4);
-  const Duration threshold = get_standby_delay(standby) + margin;
-  if (active.get_min_delay() <= threshold) {
-    // The next advised gateway then replaces a standby that is slow too.
-    if (now < standby_search_end_time_ &&
-        std::min(active.get_min_delay(), standby.get_min_delay()) > delay_margin)
-      chooser_.avoid_gateway(standby.get_advertised_address(), slow_standby_avoidance);
-    return;
-  }
-  if (!active.is_slow()) return;
-  standby_.departure = {now + min_departure_delay + chooser_.draw_delay(departure_spread),
-                        threshold};
-}
-
-// A first frame would stall a client whose messages are far apart already.
-bool SwitchPolicy::decide_rebalancing(const GatewayConnection& active,
-                                      const GatewayConnection& standby) {
-  const Instant now = standby.get_receive_time();
+  if (!active.has_welcome() || heartbeat.is_lagging() || now < departure_time_ ||
+      standby.get_max_delay() + standby.get_round_trip() > active.get_max_delay() + delay_margin)
+    return std::nullopt;
+  if (active.is_slow() && !heartbeat.is_slow()) return SwitchCause::slow;
+  // A first frame would stall a client whose messages are far apart already.
   const Duration gap = std::max(longest_gap_, now - active.get_receive_time());
-  if (active.is_view_stalled() || gap > 2 * silence_timeout_ || now < move_time_ ||
-      get_standby_delay(standby) > active.get_max_delay() + delay_margin) {
-    return false;
-  }
-  if (chooser_.is_swap_advised(active.get_advertised_address(), standby.get_advertised_address())) {
-    move_time_ = now + min_move_interval;
-    return true;
-  }
-  if (chooser_.has_advice() || now < rebalancing_time_) return false;
-  rebalancing_time_ = now + rebalancing_period;
-  const double active_count = active.get_session_count();
-  const double standby_count = standby.get_session_count();
-  if (active_count <= max_session_ratio * standby_count + session_count_margin) return false;
-  const double probability =
-      rebalancing_fraction * (active_count - standby_count) / 2 / active_count;
-  return std::ldexp(static_cast<double>(environment_.draw_random_number()), -64) < probability;
+  if (heartbeat.is_recovering() || active.is_view_stalled() || gap > 2 * silence_timeout_ ||
+      now < move_time_)
+    return std::nullopt;
+  if (active.is_move_advised() ||
+      chooser_.is_swap_advised(active.get_advertised_address(), standby.get_advertised_address()))
+    return SwitchCause::advice;
+  return std::nullopt;
 }
 
 }  // namespace nimbara::sdk

@@ -1,5 +1,5 @@
-// Decides when a session moves to its standby: after silence, away from a slow gateway, on advice,
-// or to even out the load. docs/reference/protocol.md has the rules.
+// Decides when a session moves to its standby: after silence, or when its gateway advises it.
+// docs/reference/protocol.md has the rules.
 #pragma once
 
 #include <optional>
@@ -10,12 +10,11 @@
 namespace nimbara::sdk {
 
 enum class SwitchCause : std::uint8_t {
-  closed,         // The active connection ended.
-  silence,        // The gateway or its link to the log timed out.
-  slow,           // The standby has a lower delay.
-  advice,         // The character's area has another gateway.
-  recovery,       // The client returns to the gateway that it left for one of the three faults.
-  session_count,  // Without advice, the standby has fewer sessions.
+  closed,    // The active connection ended.
+  silence,   // The gateway or its link to the log timed out.
+  slow,      // The gateway is slower than its peers, and is evacuated.
+  advice,    // Another gateway suits the character, or has less load.
+  recovery,  // The client returns to the gateway that it left for one of the three faults.
 };
 
 // Returns the enumerator's name, which is the `detail` of ConnectionEvent::Type::switched.
@@ -32,7 +31,7 @@ class SwitchPolicy {
 
   void set_poll_interval(Duration interval) { poll_interval_ = interval; }
   void forget_standby();
-  // Spreads the moves that one change of the advice causes.
+  // Spreads the dials that one change of the advice causes.
   void delay_move();
   // A slow link delivers messages far apart, and another gateway would not do better.
   void record_gap(Duration gap, Instant now);
@@ -51,36 +50,27 @@ class SwitchPolicy {
                                       std::uint32_t shard, Instant now);
 
  private:
-  // A switch away from a slow gateway, unless its delay falls to `threshold` by `time`.
-  struct Departure {
-    Instant time;
-    Duration threshold{};
-  };
   struct StandbyState {
     bool is_probe_pending = false;
-    bool is_swap_due = false;
+    std::optional<SwitchCause> due_swap;
     std::optional<Instant> good_time;  // Since when the standby has been ahead.
     Duration switch_delay{};           // From good_time.
-    std::optional<Departure> departure;
-    Instant first_lead_time;  // Its first progress after the active gateway's latest.
+    Instant first_lead_time;           // Its first progress after the active gateway's latest.
   };
 
   [[nodiscard]] Instant get_suspicion_time(const GatewayConnection& active, Instant now) const;
-  void plan_departure(const GatewayConnection& active, const GatewayConnection& standby);
-  [[nodiscard]] bool decide_rebalancing(const GatewayConnection& active,
-                                        const GatewayConnection& standby);
+  [[nodiscard]] std::optional<SwitchCause> decide_swap(
+      const proto::FromGateway::Heartbeat& heartbeat, const GatewayConnection& active,
+      const GatewayConnection& standby) const;
 
   Environment& environment_;
   GatewayChooser& chooser_;
-  Instant standby_search_end_time_;  // Until then, a slow standby of a slow gateway is replaced.
   Duration silence_timeout_;
   Duration poll_interval_{};
   StandbyState standby_;
   std::size_t welcome_byte_count_ = 0;
   Instant move_time_;
-  Instant rebalancing_time_;  // The time of the next decision.
-  Instant departure_time_;    // No departure is planned earlier.
-  Duration departure_interval_{};
+  Instant departure_time_;  // The client leaves no slow gateway earlier.
   Duration longest_gap_{};  // Between recent messages of the active connection.
   Instant longest_gap_expiry_time_;
   Instant shared_fault_end_time_;  // Until then, long gaps may not be due to the active gateway.

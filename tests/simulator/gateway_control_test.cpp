@@ -1,4 +1,6 @@
 // The moves of clients between gateways settle; see journal/gateway-control-loops.md.
+#include "operations/launcher/world_division.h"
+#include "protocol/codec/districts.h"
 #include "tests/simulator/peak_city.h"
 #include "tests/support/slow_faults.h"
 
@@ -163,6 +165,59 @@ TEST(GatewayControlTest, GatewayThatAloneIsSlowLosesItsClientsWithinThreeSeconds
   }
 }
 
+// The parameters are the fault, and whether the gateways are advertised.
+using EvacuationTest = testing::TestWithParam<std::tuple<SlowFault, bool>>;
+
+TEST_P(EvacuationTest, SlowGatewayLosesItsClientsWithinTwoSeconds) {
+  const auto& [fault, is_advertised] = GetParam();
+  PeakCity city({.gateway_count = 4, .are_gateways_advertised = is_advertised});
+  city.calibrate_gateways(0.3);
+  SimulatedHost& gateway = *city.gateways[1];
+  const std::size_t session_count = city.count_sessions(gateway);
+  ASSERT_GT(session_count, 0U);
+  fault.apply_to(gateway);
+  // A thread with a full share would wait whenever the main thread does.
+  for (SimulatedHost* thread : city.list_threads(gateway))
+    thread->cpu_share = fault.name == std::string_view("main_thread") ? 0.9999 : fault.cpu_share;
+  EXPECT_EQ(city.run_load(2s).switch_count, session_count);
+  EXPECT_EQ(city.count_sessions(gateway), 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, EvacuationTest,
+                         testing::Combine(testing::Values(slow_faults.front(), slow_faults.back(),
+                                                          SlowFault{.name = "main_thread",
+                                                                    .cpu_share = 0.25}),
+                                          testing::Bool()));
+
+TEST(GatewayControlTest, SlowGatewayLosesItsClientsWithinTwoSecondsWhileShardZeroIsDown) {
+  for (const bool is_advertised : {false, true}) {
+    WorldBuilder builder(/*side_m=*/4'000);
+    std::vector<ObjectId> characters;
+    for (int index = 0; index < 12; ++index)
+      characters.push_back(builder.add_character(make_pose(3'500 + index, 3'500), 0));
+    proto::CreateWorld world = builder.get_world();
+    define_districts(*world.mutable_definition(), /*shard_count=*/2);
+    assign_first_shards(world);
+    ScriptedCity city(
+        /*seed=*/1, world, characters,
+        CityOptions{.node_count = 2, .gateway_count = 3, .are_gateways_advertised = is_advertised});
+    city.cluster.run_for(12s);
+    for (const SimulatedCity::Replica& replica : city.replicas) {
+      if (replica.shard == directory_shard) replica.host->kill();
+    }
+    city.cluster.run_for(5s);
+    const auto get_address = [](const SimulatedCity::Player& player) {
+      return player.get_process().get_client().get_active_address();
+    };
+    const std::string address = get_address(city.players.front());
+    for (SimulatedHost* gateway : city.gateways) {
+      if ("ws://" + gateway->get_address() == address) slow_faults.front().apply_to(*gateway);
+    }
+    city.cluster.run_for(2s);
+    EXPECT_EQ(std::ranges::count(city.players, address, get_address), 0) << is_advertised;
+  }
+}
+
 TEST(GatewayControlTest, RestartOfAGatewayMovesOnlyItsOwnClients) {
   PeakCity city({.gateway_count = 8, .thread_count = 1, .sessions_per_thread = 48});
   SimulatedHost& gateway = *city.gateways[4];
@@ -172,7 +227,7 @@ TEST(GatewayControlTest, RestartOfAGatewayMovesOnlyItsOwnClients) {
   EXPECT_THAT(city.run_load(9s).switch_counts,
               testing::ElementsAre(testing::Pair("closed", session_count)));
   gateway.restart();
-  // A character within 64 m of its standby's area stays there.
+  // A character within 192 m of its standby's area stays there.
   EXPECT_THAT(city.run_load(16s).switch_counts,
               testing::ElementsAre(testing::Pair("recovery", testing::Gt(session_count * 9 / 10))));
 }

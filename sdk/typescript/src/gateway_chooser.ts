@@ -38,10 +38,6 @@ export class GatewayChooser {
     this.#nextIndex = drawIndex(this.#configuredAddresses.length);
   }
 
-  get hasAdvice(): boolean {
-    return this.#advisedAddresses.length > 0;
-  }
-
   /**
    * A client that was configured with TLS never sends its token without it. On an HTTPS page, the
    * constructor of WebSocket throws for a ws:// address. For a client on another machine, a

@@ -21,11 +21,10 @@ export class GatewayConnection {
   /** The time of the latest message, or of the dial. */
   receiveTime = performance.now();
   readonly dialTime = this.receiveTime;
-  /** From the gateway's latest frame or heartbeat, as are the next five. */
-  sessionCount = 0;
+  /** From the gateway's latest frame or heartbeat, as are the next four. */
   shard = 0;
   isSlow = false;
-  minDelay = 0;
+  isMoveAdvised = false;
   maxDelay = 0;
   logSilence = 0;
   /** The round trip of a standby's latest answer. */
@@ -149,7 +148,7 @@ export class GatewayConnection {
   /** Makes the connection a standby. The frames that are in transit are discarded. */
   sendDeactivation(): void {
     this.#redundant?.close();
-    this.hasWelcome = false;
+    this.hasWelcome = this.isSlow = this.isMoveAdvised = false;
     this.#pingTime = undefined;
     if (!this.isConnected) return;
     ++this.#pendingDeactivationCount;
@@ -183,10 +182,9 @@ export class GatewayConnection {
       return undefined;
     }
     if (message.case === "frame" || message.case === "heartbeat") {
-      this.sessionCount = message.value.sessionCount;
       this.shard = message.value.shard;
       this.isSlow = message.value.isSlow;
-      this.minDelay = message.value.minDelayMs;
+      this.isMoveAdvised = message.value.isMoveAdvised;
       this.maxDelay = message.value.maxDelayMs;
       this.logSilence = message.value.logSilenceMs;
     }

@@ -55,7 +55,7 @@ const ACTIVE_PING_INTERVAL = 500;
 const MIN_OVERLOAD_DELAY = 250;
 const OVERLOAD_PING_INTERVAL = 1000;
 const STANDBY_PING_INTERVAL = 2000;
-const COMPARISON_INTERVAL = 300; // The interval of a standby's pings beside a slow gateway.
+const COMPARISON_INTERVAL = 300; // The interval of a standby's pings while the active gateway tells the client to leave.
 const ROUND_TRIPS_PER_COMPARISON = 4; // So the pings cost an overloaded standby little.
 const CONNECT_TIMEOUT = 2000;
 const ABANDON_TIMEOUT = 15_000;
@@ -293,9 +293,9 @@ export class GatewayPair implements SocketListener {
       const { addresses, senderAddress } = message.value;
       active.advertisedAddress = this.#chooser.getConfiguredSpelling(senderAddress);
       this.#chooser.installAdvice(addresses);
-      this.#policy.delayMove();
-      this.#isRedirected =
-        !this.#proof && this.#acceptsRedirect && (addresses[0] ?? senderAddress) !== senderAddress;
+      const isMove = (addresses[0] ?? senderAddress) !== senderAddress;
+      if (!isMove) this.#policy.delayMove();
+      this.#isRedirected = !this.#proof && this.#acceptsRedirect && isMove;
       this.#acceptsRedirect = false;
       if (this.#isRedirected && this.#redials.hasSlowAnswer) this.#chooser.clearAvoidance();
     } else if (message.case === "heartbeat" && !this.#proof) {
@@ -355,7 +355,7 @@ export class GatewayPair implements SocketListener {
       if (this.#trialEndTime !== undefined && !this.#evaluateTrial(standby, message.value)) return;
       this.#candidate = undefined;
       // The former standby may have taken over meanwhile, at the same gateway.
-      if (!this.#active || this.#active.advertisedAddress === standby.address)
+      if (!this.#active || (!this.#trialEndTime && this.#active.advertisedAddress === standby.address))
         return standby.close();
       this.#standby?.close();
       this.#standby = standby;
@@ -363,6 +363,7 @@ export class GatewayPair implements SocketListener {
     }
     this.#policy.recordHeartbeat(message.value, standby, this.#active, this.#shard);
     if (wasReady) return;
+    this.#redials.recordStandbyAnswer(standby.dialTime, standby.receiveTime);
     this.#tokens.recordAcceptance();
     this.#redials.restartBackoff();
     if (standby.shard !== this.#shard) standby.sendPing(this.#shard);
@@ -375,7 +376,7 @@ export class GatewayPair implements SocketListener {
 
   // Call it before the standby takes over.
   #recordSwitch(cause: SwitchCause): void {
-    const isPlanned = cause === "advice" || cause === "session_count";
+    const isPlanned = cause === "advice";
     const isReturn = isPlanned && this.#standby?.advertisedAddress === this.#faultyAddress;
     this.#switchCause = isReturn ? "recovery" : cause;
     this.#faultyAddress = isPlanned || !this.#proof ? undefined : this.#active?.advertisedAddress;
@@ -500,12 +501,17 @@ export class GatewayPair implements SocketListener {
   #checkStandby(now: number): number {
     const standby = this.#standby;
     if (!standby) return Infinity;
+    // A second connection to the active gateway serves only to replace a silent one.
+    if (standby.address === this.#active?.address && now - this.#active.receiveTime < MIN_TRIAL_STALL) {
+      this.#dropConnection(standby, "", false);
+      return Infinity;
+    }
     if (now >= this.#getAbandonTime(standby)) {
       this.#dropConnection(standby, "the gateway is silent");
       return Infinity;
     }
     const comparisonInterval = Math.max(COMPARISON_INTERVAL, ROUND_TRIPS_PER_COMPARISON * standby.roundTrip);
-    const isComparing = this.#active?.isSlow && !standby.isPingPending;
+    const isComparing = (this.#active?.isSlow || this.#active?.isMoveAdvised) && !standby.isPingPending;
     const interval = Math.min(isComparing ? comparisonInterval : Infinity, STANDBY_PING_INTERVAL);
     if (now >= standby.getPingTime(interval)) standby.sendPing(this.#shard);
     return Math.min(this.#getAbandonTime(standby), standby.getPingTime(interval));
@@ -533,23 +539,25 @@ export class GatewayPair implements SocketListener {
     }
   }
 
-  // Returns for how long neither the active gateway nor the standby has made progress.
-  #getStallDuration(now: number): number {
-    if (!this.#active || !this.#standby?.isAuthenticated) return 0;
-    return now - Math.max(this.#active.progressTime, this.#standby.progressTime);
+  // Returns for how long neither the active gateway nor the standby has advanced `time`, or 0 while a standby is being dialled.
+  #getStallDuration(now: number, time: "progressTime" | "receiveTime" = "progressTime"): number {
+    const [active, standby] = [this.#active, this.#standby];
+    if (!active || !this.#proof) return 0;
+    if (!standby) return active.isAuthenticated && !this.#chooser.hasAlternative(active.advertisedAddress) ? now - active[time] : 0;
+    return standby.isAuthenticated ? now - Math.max(active[time], standby[time]) : 0;
   }
 
   // During a stall, dials the other gateways in turn, each as a trial candidate.
   #startTrialIfDue(now: number): void {
     const stallDuration = this.#getStallDuration(now);
-    if (!this.#active || !this.#standby || stallDuration < MIN_TRIAL_STALL) {
+    if (stallDuration < MIN_TRIAL_STALL) {
       this.#nextTrialTime = undefined;
       return;
     }
     this.#nextTrialTime ??= now + Math.random() * TRIAL_SPREAD;
     if (now < this.#nextTrialTime) return;
     this.#nextTrialTime = now + Math.min(stallDuration, MAX_TRIAL_INTERVAL) * (1 + Math.random() / 2);
-    this.#candidate = this.#dialUnusedGateway();
+    this.#candidate = this.#dialTrialGateway(now);
     if (this.#candidate) this.#trialEndTime = now + TRIAL_TIMEOUT;
   }
 
@@ -557,16 +565,16 @@ export class GatewayPair implements SocketListener {
   // failed together. Gateways without the log still send heartbeats, so an outage of the log causes no such dial.
   // Returns its next deadline.
   #checkParallelDials(now: number): number {
-    const standby = this.#standby;
-    if (!this.#active || !standby?.isAuthenticated || now - Math.max(this.#active.receiveTime, standby.receiveTime) < MIN_TRIAL_STALL) {
+    const silence = this.#getStallDuration(now, "receiveTime");
+    if (silence < MIN_TRIAL_STALL) {
       this.#closeParallelDials();
       this.#parallelDialCount = 0;
-      return Infinity;
+      return silence > 0 ? now + MIN_TRIAL_STALL - silence : Infinity;
     }
     if (now >= this.#parallelDialTime + TRIAL_TIMEOUT) this.#closeParallelDials();
     if (this.#parallelDialCount === MAX_PARALLEL_DIAL_COUNT || this.#candidate?.isAuthenticated) return Infinity;
     if (now < this.#parallelDialTime) return this.#parallelDialTime;
-    const dial = this.#dialUnusedGateway();
+    const dial = this.#dialTrialGateway(now);
     if (!dial) return Infinity;
     this.#parallelDials.add(dial);
     ++this.#parallelDialCount;
@@ -579,13 +587,17 @@ export class GatewayPair implements SocketListener {
     this.#parallelDials.clear();
   }
 
-  // Dials the gateways in turn, except those to which a connection is open.
-  #dialUnusedGateway(): GatewayConnection | undefined {
-    const connections = [this.#active, this.#standby, this.#candidate, ...this.#parallelDials];
-    const address = this.#chooser.chooseOtherAddress([
-      ...connections.flatMap((used) => (used ? [used.address, used.advertisedAddress] : [])),
-      ...this.#refusedAddresses,
-    ]);
+  // Dials the gateways in turn, except those to which a connection is open. Silent connections may have lost only
+  // their own path, so their gateways come last.
+  #dialTrialGateway(now: number): GatewayConnection | undefined {
+    const chooseAddress = (...connections: (GatewayConnection | undefined)[]) =>
+      this.#chooser.chooseOtherAddress([
+        ...connections.flatMap((used) => (used ? [used.address, used.advertisedAddress] : [])),
+        ...this.#refusedAddresses,
+      ]);
+    const dials = [this.#candidate, ...this.#parallelDials];
+    const isSilent = this.#getStallDuration(now, "receiveTime") >= MIN_TRIAL_STALL;
+    const address = chooseAddress(this.#active, this.#standby, ...dials) ?? (isSilent ? chooseAddress(...dials) : undefined);
     return address ? this.#dialGateway(address) : undefined;
   }
 
@@ -594,14 +606,14 @@ export class GatewayPair implements SocketListener {
     const now = candidate.receiveTime;
     const hasShard = candidate.shard === this.#shard;
     const lacksLog = hasShard && candidate.logSilence >= MIN_TRIAL_STALL;
-    if (!this.#standby || this.#getStallDuration(now) < MIN_TRIAL_STALL || lacksLog) {
+    if (this.#getStallDuration(now) < MIN_TRIAL_STALL || lacksLog) {
       this.#trialEndTime = now;
       return false;
     }
     const hasLead = this.#getStallDuration(now) - candidate.logSilence >= MIN_TRIAL_LEAD;
     if (!hasShard || !(heartbeat.isLogStable || hasLead)) return false;
     // Otherwise the advice would restore the former standby before the switch.
-    this.#chooser.avoidGateway(this.#standby.advertisedAddress, FAILURE_AVOIDANCE);
+    if (this.#standby) this.#chooser.avoidGateway(this.#standby.advertisedAddress, FAILURE_AVOIDANCE);
     this.#policy.delayMove();
     return true;
   }

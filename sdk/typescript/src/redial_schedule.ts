@@ -30,6 +30,7 @@ export class RedialSchedule {
   #jitterFactor = 1;
   #answerDelay = 0;
   #answerTime = 0;
+  #minAnswerDelay?: number; // What the client's own link needs.
   #failureTimes: number[] = [];
 
   /** Returns the earliest time of the next dial. */
@@ -53,18 +54,23 @@ export class RedialSchedule {
 
   /**
    * Each attempt adds to an overload, so the timeout doubles after each pass over the gateways, and grows
-   * with the delay of a recent answer.
+   * with the delay of a recent answer or the fastest one.
    */
   getTimeoutFactor(addressCount: number): number {
     const passCount = Math.floor(this.timeoutCount / Math.max(2, addressCount));
-    const delay = performance.now() < this.#answerTime + ANSWER_RETENTION ? this.#answerDelay : 0;
+    const delay = performance.now() < this.#answerTime + ANSWER_RETENTION ? this.#answerDelay : (this.#minAnswerDelay ?? 0) / 2;
     return Math.min(Math.max(2 ** passCount, delay / MAX_TIMELY_ANSWER_DELAY), MAX_TIMEOUT_FACTOR);
   }
 
-  /** Call it for the first message of a connection. */
+  /** Call it for the first message of an active connection. */
   recordAnswer(dialTime: number, now: number): void {
     this.#answerDelay = now - dialTime;
     this.#answerTime = now;
+    this.recordStandbyAnswer(dialTime, now);
+  }
+
+  recordStandbyAnswer(dialTime: number, now: number): void {
+    this.#minAnswerDelay = Math.min(this.#minAnswerDelay ?? Infinity, now - dialTime);
   }
 
   recordDial(now: number): void {

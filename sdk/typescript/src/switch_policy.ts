@@ -1,5 +1,5 @@
-// Decides when a session moves to its standby: after silence, away from a slow gateway, on advice,
-// or to even out the load. docs/reference/protocol.md has the rules. Times are in ms.
+// Decides when a session moves to its standby: after silence, or when its gateway advises it.
+// docs/reference/protocol.md has the rules. Times are in ms.
 import type { GatewayChooser } from "./gateway_chooser.js";
 import type { GatewayConnection } from "./gateway_connection.js";
 import type * as proto from "./protocol.js";
@@ -31,38 +31,23 @@ const GAP_MEMORY = 5000;
 const MAX_JITTER_TIMEOUT = 400;
 const MAX_TIMELY_ROUND_TRIP = 150;
 const LATE_ANSWER_MEMORY = 15_000;
-const MAX_SESSION_RATIO = 1.2;
-const SESSION_COUNT_MARGIN = 16;
-const REBALANCING_PERIOD = 1500;
-const REBALANCING_FRACTION = 0.25;
+// The client follows no advice to a standby whose delay and round trip are this much higher.
 const DELAY_MARGIN = 25;
-const MAX_HEALTHY_DELAY = 100;
-const OVERLOAD_MARGIN_FACTOR = 4;
-const SLOW_STANDBY_AVOIDANCE = 30_000; // Outlasts the wait for the next turn of a paced departure.
-const MIN_DEPARTURE_DELAY = 150;
-const DEPARTURE_SPREAD = 500;
-const MIN_DEPARTURE_INTERVAL = 2000;
-const MAX_DEPARTURE_INTERVAL = 64_000;
-// Spreads the moves that one change of the advice causes.
+const MIN_DEPARTURE_INTERVAL = 2000; // Gateways limit the rate of deactivations.
+// Spreads the dials that one change of the advice causes.
 const MAX_MOVE_DELAY = 3000;
 const MIN_MOVE_INTERVAL = 5000;
 
 /** The `detail` of a "switched" event. docs/reference/protocol.md describes each value. */
-export type SwitchCause = "closed" | "silence" | "slow" | "advice" | "recovery" | "session_count";
+export type SwitchCause = "closed" | "silence" | "slow" | "advice" | "recovery";
 
 interface StandbyState {
   isProbePending?: boolean;
-  isSwapDue?: boolean;
+  dueSwap?: SwitchCause;
   /** Its first progress after the active gateway's latest. */
   firstLeadTime?: number;
   /** Since when the standby has been ahead, and when the client switches if it stays so. */
   lead?: { startTime: number; switchTime: number };
-  /** A switch away from a slow gateway, unless its delay falls to `threshold` by `time`. */
-  departure?: { time: number; threshold: number };
-}
-
-function getStandbyDelay(standby: GatewayConnection): number {
-  return standby.maxDelay + standby.roundTrip;
 }
 
 function chooseSwitchDelay(active: GatewayConnection, standby: GatewayConnection, hasActiveFailed: boolean): number {
@@ -82,10 +67,7 @@ export class SwitchPolicy {
   readonly #silenceTimeout: number;
   #standby: StandbyState = {};
   #welcomeByteCount = 0;
-  #rebalancingTime = 0;
-  #departureTime = 0; // No departure is planned earlier.
-  #departureInterval = 0;
-  #standbySearchEndTime = 0; // Until then, a slow standby of a slow gateway is replaced.
+  #departureTime = 0; // The client leaves no slow gateway earlier.
   #longestGap = 0; // Between recent messages of the active connection.
   #longestGapExpiryTime = 0;
   #sharedFaultEndTime = 0; // Until then, long gaps may not be due to the active gateway.
@@ -146,31 +128,18 @@ export class SwitchPolicy {
       state.lead = { startTime: now, switchTime: now + chooseSwitchDelay(active, standby, hasActiveFailed) };
       active.sendPing(shard, 0);
     }
-    state.isProbePending = state.isSwapDue = false;
-    // A planned departure survives a lag, which the clients that left first may have caused.
-    if (!isUsable) state.departure = undefined;
-    if (!isUsable || !active.hasWelcome || heartbeat.isLagging) return;
-    state.departure ??= this.#planDeparture(active, standby);
-    state.isSwapDue = !heartbeat.isRecovering && this.#decideRebalancing(active, standby);
+    state.isProbePending = false;
+    state.dueSwap = isUsable ? this.#decideSwap(heartbeat, active, standby) : undefined;
   }
 
   /** Returns the cause of a planned swap that is due. Call it after each message of `active`. */
   takeSwap(active: GatewayConnection): SwitchCause | undefined {
-    const { isSwapDue, departure } = this.#standby;
-    const now = active.receiveTime;
-    if (isSwapDue) return this.#chooser.hasAdvice ? "advice" : "session_count";
-    if (!departure || now < departure.time) return undefined;
-    this.#standby.departure = undefined;
-    if (active.minDelay <= departure.threshold) return undefined;
-    const isRepeated =
-      this.#departureInterval > 0 && now <= this.#departureTime + MAX_DEPARTURE_INTERVAL;
-    this.#departureInterval = isRepeated
-      ? Math.min(2 * this.#departureInterval, MAX_DEPARTURE_INTERVAL)
-      : MIN_DEPARTURE_INTERVAL;
-    this.#departureTime = now + this.#departureInterval * (1 + Math.random() / 2);
-    // After a repeated departure, an early return would probably cause the next one.
-    this.moveTime = Math.max(this.moveTime, now + (isRepeated ? MAX_DEPARTURE_INTERVAL : MIN_MOVE_INTERVAL));
-    return "slow";
+    const cause = this.#standby.dueSwap;
+    this.#standby.dueSwap = undefined;
+    if (!cause || (cause === "slow" && !active.isSlow)) return undefined;
+    this.#departureTime = active.receiveTime + MIN_DEPARTURE_INTERVAL;
+    this.moveTime = active.receiveTime + MIN_MOVE_INTERVAL;
+    return cause;
   }
 
   /**
@@ -204,39 +173,20 @@ export class SwitchPolicy {
     return state.isProbePending ? Infinity : standby.getPingTime(PROBE_INTERVAL);
   }
 
-  #planDeparture(active: GatewayConnection, standby: GatewayConnection): StandbyState["departure"] {
+  #decideSwap(
+    heartbeat: proto.FromGateway_Heartbeat,
+    active: GatewayConnection,
+    standby: GatewayConnection,
+  ): SwitchCause | undefined {
     const now = standby.receiveTime;
-    if (active.isSlow) this.#standbySearchEndTime = now + SLOW_STANDBY_AVOIDANCE;
-    if (now < this.#departureTime) return undefined;
-    const margin =
-      standby.maxDelay > MAX_HEALTHY_DELAY
-        ? OVERLOAD_MARGIN_FACTOR * standby.maxDelay
-        : Math.max(DELAY_MARGIN, 0.75 * standby.maxDelay);
-    const threshold = getStandbyDelay(standby) + margin;
-    if (active.minDelay <= threshold) {
-      // The next advised gateway then replaces a standby that is slow too.
-      if (now < this.#standbySearchEndTime && Math.min(active.minDelay, standby.minDelay) > DELAY_MARGIN)
-        this.#chooser.avoidGateway(standby.advertisedAddress, SLOW_STANDBY_AVOIDANCE);
-      return undefined;
-    }
-    if (!active.isSlow) return undefined;
-    return { time: now + MIN_DEPARTURE_DELAY + Math.random() * DEPARTURE_SPREAD, threshold };
-  }
-
-  // A first frame would stall a client whose messages are far apart already.
-  #decideRebalancing(active: GatewayConnection, standby: GatewayConnection): boolean {
-    const now = standby.receiveTime;
+    if (!active.hasWelcome || heartbeat.isLagging || now < this.#departureTime) return undefined;
+    if (standby.maxDelay + standby.roundTrip > active.maxDelay + DELAY_MARGIN) return undefined;
+    if (active.isSlow && !heartbeat.isSlow) return "slow";
+    // A first frame would stall a client whose messages are far apart already.
     const gap = Math.max(this.#longestGap, now - active.receiveTime);
-    if (active.isViewStalled || gap > 2 * this.#silenceTimeout || now < this.moveTime) return false;
-    if (getStandbyDelay(standby) > active.maxDelay + DELAY_MARGIN) return false;
-    if (this.#chooser.isSwapAdvised(active.advertisedAddress, standby.advertisedAddress)) {
-      this.moveTime = now + MIN_MOVE_INTERVAL;
-      return true;
-    }
-    if (this.#chooser.hasAdvice || now < this.#rebalancingTime) return false;
-    this.#rebalancingTime = now + REBALANCING_PERIOD;
-    const count = active.sessionCount;
-    if (count <= MAX_SESSION_RATIO * standby.sessionCount + SESSION_COUNT_MARGIN) return false;
-    return Math.random() < (REBALANCING_FRACTION * (count - standby.sessionCount)) / 2 / count;
+    if (heartbeat.isRecovering || active.isViewStalled || gap > 2 * this.#silenceTimeout || now < this.moveTime)
+      return undefined;
+    const isAdvised = this.#chooser.isSwapAdvised(active.advertisedAddress, standby.advertisedAddress);
+    return isAdvised || active.isMoveAdvised ? "advice" : undefined;
   }
 }

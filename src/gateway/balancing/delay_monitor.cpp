@@ -25,8 +25,6 @@ constexpr double busy_cpu_share = 0.6;
 constexpr double saturated_cpu_share = 0.9;
 constexpr Duration max_healthy_machine_delay = 15ms;
 constexpr Duration saturation_retention = 2s;  // Outlasts the samples of a DelayWindow.
-// Above 100 ms, a client comes only from a gateway that is five times as slow.
-constexpr Duration full_gateway_delay = 101ms;
 
 }  // namespace
 
@@ -70,22 +68,8 @@ void DelayMonitor::record_client_sample(const std::string& account, const RoundT
 }
 
 DelayRange DelayMonitor::get_delays(ShardId shard) const {
-  DelayRange range = get_measured_delays(shard);
-  if (interval_start_time_ < room_time_)
-    range.maximum = std::max(range.maximum, full_gateway_delay);
-  return range;
-}
-
-DelayRange DelayMonitor::get_measured_delays(ShardId shard) const {
   const auto entry = shards_.find(shard);
   return entry == shards_.end() ? DelayRange{} : entry->second.range;
-}
-
-DelayRange DelayMonitor::get_lowest_delays() const {
-  DelayRange delays{Duration::max()};
-  for (const FeedStatus& feed : links_.get_feeds())
-    delays = std::ranges::min(delays, get_delays(feed.shard), {}, &DelayRange::minimum);
-  return delays;
 }
 
 bool DelayMonitor::is_lossy() const {
@@ -102,9 +86,8 @@ bool DelayMonitor::is_overloaded() const {
 void DelayMonitor::finish_interval(Instant now) {
   const double elapsed_s = to_seconds(now - std::exchange(interval_start_time_, now));
   cpu_meter_.take_sample(environment_, now);
-  const double cpu_share = std::max(cpu_meter_.get_share(), main_cpu_share_);
+  const double cpu_share = get_cpu_share();
   if (cpu_share > busy_cpu_share) busy_end_time_ = now + saturation_retention;
-  if (cpu_share > full_cpu_share) room_time_ = now + saturation_retention;
   if (cpu_share > saturated_cpu_share) saturation_end_time_ = now + saturation_retention;
 
   const double decay = std::exp(-elapsed_s / to_seconds(loss_retention));

@@ -12,17 +12,13 @@
 #include "gateway/balancing/retransmission_monitor.h"
 #include "gateway/balancing/round_trip_meter.h"
 #include "gateway/proxy/link_proxy.h"
-#include "protocol/codec/move_limits.h"
 
 namespace nimbara::gateway {
 
-// The extremes of the delay over the last half second. A client compares the minimum of its active
-// gateway with the maximum of its standby, so a delay that reaches both in turn moves nobody.
+// The extremes of the delay over the last half second.
 struct DelayRange {
   Duration minimum{};
   Duration maximum{};
-
-  [[nodiscard]] bool is_slow() const { return minimum > min_slow_gateway_delay; }
 };
 
 // The delay is the sum of the round trip to a shard's leader, the wait for a CPU, and what most
@@ -45,13 +41,11 @@ class DelayMonitor {
     retransmissions_.offer_connection(account, connection, now);
   }
 
-  // Without room, the maximum is what more clients would cause. It keeps away those of a gateway
-  // that is only slightly slower, and is equal between two full gateways, which follow advice.
   [[nodiscard]] DelayRange get_delays(ShardId shard) const;
-  [[nodiscard]] DelayRange get_measured_delays(ShardId shard) const;
-  // Returns the delays of the shard with the lowest minimum.
-  [[nodiscard]] DelayRange get_lowest_delays() const;
-  [[nodiscard]] Instant get_update_time() const { return interval_start_time_; }
+  // Of this worker or the main thread, whichever is busier.
+  [[nodiscard]] double get_cpu_share() const {
+    return std::max(cpu_meter_.get_share(), main_cpu_share_);
+  }
   [[nodiscard]] Duration get_lateness() const { return lateness_.get_lateness(); }
   // Judges a few seconds, so the pings of standby connections suffice.
   [[nodiscard]] bool is_lossy() const;
@@ -103,7 +97,6 @@ class DelayMonitor {
   double main_cpu_share_ = 0;
   Instant busy_end_time_;
   Instant saturation_end_time_;
-  Instant room_time_;  // Until then, the thread has no CPU time for more clients.
   bool is_slowed_by_load_ = false;
 };
 

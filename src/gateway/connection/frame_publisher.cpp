@@ -305,7 +305,7 @@ void FramePublisher::send_frame(FramePlan plan, const Object& character, FrameSc
   frame.set_clock_rate_permille(rate);
   frame.set_log_silence_ms(context_.feeds.links.get_feed(shard).silence_ms);
   write_delays(context_.load.delays.get_delays(shard), channel_.get_min_round_trip(), frame);
-  frame.set_is_slow(context_.load.is_departure_advised(shard, character.id));
+  context_.load.advisor.write_departure(shard, character.id, now, frame);
   frame.set_session_count(context_.load.session_count);
   channel_.send_message(scratch.message);
 }

@@ -387,16 +387,16 @@ void PlayerConnection::send_heartbeat(Instant now, std::optional<std::size_t> pa
   heartbeat.set_is_log_stable(feed.is_stable &&
                               publication_delay <= GatewayTiming::max_stable_silence);
   heartbeat.set_is_lagging(feed.is_lagging);
-  // The client measures a standby's round trip itself. A lack of room must not delay a failover.
-  DelayRange delays = padding_byte_count ? context_.load.delays.get_measured_delays(feed.shard)
-                                         : context_.load.delays.get_delays(feed.shard);
+  // The client measures a standby's round trip itself.
+  DelayRange delays = context_.load.delays.get_delays(feed.shard);
   // The measured delay shows a backlog only after the next poll.
   delays.maximum = std::max(delays.maximum, context_.feeds.links.get_backlog(now));
   write_delays(delays, session_ ? channel_.get_min_round_trip() : Duration{}, heartbeat);
-  heartbeat.set_is_slow(
-      session_ ? context_.load.is_departure_advised(feed.shard, session_->get_character())
-               : delays.is_slow());
-  heartbeat.set_is_recovering(!context_.load.decide_arrival(feed.shard, context_.environment, now));
+  if (session_) {
+    context_.load.advisor.write_departure(feed.shard, session_->get_character(), now, heartbeat);
+  } else {
+    context_.load.advisor.write_arrival(feed.shard, heartbeat);
+  }
   heartbeat.set_shard(to_number(feed.shard));
   heartbeat.set_session_count(context_.load.session_count);
   client_.admission.write_status(context_, heartbeat);

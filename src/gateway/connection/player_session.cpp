@@ -15,9 +15,9 @@ namespace {
 constexpr Duration logout_result_timeout = 4s;
 // After it, a login no longer waits for the inventory of a lent character.
 constexpr Duration lent_inventory_timeout = 2s;
-// A new leader sends its first directory within 2 s. A few logins cost less than that wait.
-constexpr Duration directory_timeout = 2500ms;
-constexpr std::size_t max_undirected_session_count = 32;
+// A new leader sends its first placement table within 2 s.
+constexpr Duration table_timeout = 2500ms;
+
 // The mirror's time is behind by the gateway's own backlog, which is no silence of the shard.
 std::int64_t get_login_expiry_us(const FeedStatus& feed, Instant now) {
   const Duration backlog = now - feed.confirmed_time - 1ms * feed.silence_ms;
@@ -142,25 +142,25 @@ void PlayerSession::handle_forced_recovery(ShardId shard, LogIndex surviving_ind
 void PlayerSession::send_advice() {
   const Object* character = lookup_.find_character();
   if (character == nullptr) return;
-  auto advice = context_.load.advisor.update_advice(*character, advice_);
+  auto advice = context_.load.advisor.update_advice(*character, /*is_login=*/!get_proof(), advice_);
   if (!advice || advice_mode_ == AdviceMode::none) return;
   proto::FromGateway message;
   *message.mutable_advice() = *std::move(advice);
   channel_.send_message(message);
 }
 
-void PlayerSession::report_load(LoadReport& report) const {
-  if (advice_.location) report.add_session(*advice_.location, frames_.count_visible_objects());
+void PlayerSession::report_load(CellLoads& loads) const {
+  if (!advice_.cell) return;
+  CellLoad& load = loads[*advice_.cell];
+  ++load.session_count;
+  load.visible_object_count += frames_.count_visible_objects();
 }
 
 // After a restart of the city, logins arrive before the leader has divided it. Without the wait
 // they would stay on random gateways, each of which would subscribe to the whole city.
-bool PlayerSession::must_await_directory(Instant now) const {
-  return advice_mode_ == AdviceMode::redirect &&
-         context_.load.advisor.get_directory_version() == 0 &&
-         !context_.options.advertised_address.empty() &&
-         context_.load.session_count > max_undirected_session_count &&
-         now < start_time_ + directory_timeout;
+bool PlayerSession::must_await_table(Instant now) const {
+  return advice_mode_ == AdviceMode::redirect && context_.load.advisor.is_table_pending() &&
+         now < start_time_ + table_timeout;
 }
 
 // Only before the login's first request, and before any cell is subscribed.
@@ -185,7 +185,7 @@ void PlayerSession::advance_login(Instant now) {
     admission_.check_queue_proof(context_, &user);
   if (newer_copy == nullptr && game::is_deleted(user))
     return admission_.skip_deleted_character(channel_);
-  if (!login_.check_refusal(user) || admission_.is_queued() || must_await_directory(now) ||
+  if (!login_.check_refusal(user) || admission_.is_queued() || must_await_table(now) ||
       try_redirect())
     return;
   frames_.follow_character(*character);

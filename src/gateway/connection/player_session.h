@@ -6,7 +6,6 @@
 
 #include "gateway/connection/frame_publisher.h"
 #include "gateway/connection/input_forwarder.h"
-#include "gateway/connection/load_report.h"
 #include "gateway/connection/login_admission.h"
 #include "gateway/connection/session_login.h"
 
@@ -56,7 +55,7 @@ class PlayerSession {
   // Tells the client of the gateways that suit its character, if they have changed.
   void send_advice();
   // Call it after send_advice.
-  void report_load(LoadReport& report) const;
+  void report_load(CellLoads& loads) const;
   // What was sent to the log may be lost; the next advance_session repeats it.
   void expire_requests() { inputs_.expire_requests(); }
   // Call it after a change of its leader.
@@ -79,7 +78,7 @@ class PlayerSession {
   }
 
  private:
-  [[nodiscard]] bool must_await_directory(Instant now) const;
+  [[nodiscard]] bool must_await_table(Instant now) const;
   [[nodiscard]] bool try_redirect();
   void claim_character();
   void advance_login(Instant now);

@@ -1,5 +1,7 @@
 #include "gateway/server/gateway_reporter.h"
 
+#include "protocol/codec/area_keys.h"
+
 namespace nimbara::gateway {
 namespace {
 
@@ -8,6 +10,11 @@ constexpr Duration max_report_interval =
 
 std::uint32_t to_report_microseconds(Duration duration) {
   return static_cast<std::uint32_t>(to_microseconds(std::min<Duration>(duration, 1h)));
+}
+
+DelayRange get_delays(const WorkerReport& report, ShardId shard) {
+  const auto entry = report.delays.find(shard);
+  return entry == report.delays.end() ? DelayRange{} : entry->second;
 }
 
 }  // namespace
@@ -39,7 +46,7 @@ void GatewayReporter::report_departure() {
   if (context_.definition.is_installed()) send_reports(/*is_leaving=*/true);
 }
 
-const WorkerReport& GatewayReporter::select_typical_report() const {
+const WorkerReport& GatewayReporter::select_typical_report(ShardId shard) const {
   std::vector<const WorkerReport*> reports;
   for (std::size_t index = 0; index < reports_.size(); ++index) {
     if (context_.exchange.workers[index].count_connections() > 0)
@@ -47,37 +54,56 @@ const WorkerReport& GatewayReporter::select_typical_report() const {
   }
   if (reports.empty()) return reports_.front();
   const auto median = reports.begin() + std::ssize(reports) / 2;
-  std::ranges::nth_element(reports, median, {}, &WorkerReport::lowest_delay);
+  std::ranges::nth_element(reports, median, {}, [&](const WorkerReport* report) {
+    return get_delays(*report, shard).minimum;
+  });
   return **median;
+}
+
+// An input and its frame each pass the main thread and a worker, so the later of them counts.
+void GatewayReporter::write_delays(ShardId shard, proto::PlacementReport& report) const {
+  const WorkerReport& typical = select_typical_report(shard);
+  const Duration lateness = std::max(typical.lateness, context_.lateness.get_lateness());
+  const auto [minimum, maximum] = get_delays(typical, shard);
+  const Duration main_lateness = minimum > Duration{} ? lateness - typical.lateness : Duration{};
+  // The extremes of a starved worker lag behind, because it samples rarely.
+  report.set_min_delay_us(to_report_microseconds(std::max(minimum + main_lateness, lateness)));
+  report.set_max_delay_us(to_report_microseconds(std::max(maximum + main_lateness, lateness)));
+  report.set_lateness_us(to_report_microseconds(lateness));
+  report.set_is_slowed_by_load(typical.is_slowed_by_load);
+  report.set_is_lossy(typical.is_lossy);
+}
+
+void GatewayReporter::write_loads(proto::PlacementReport& report) const {
+  CellLoads loads;
+  for (const WorkerReport& worker_report : reports_) {
+    for (const auto& [cell, load] : worker_report.loads) {
+      loads[cell].session_count += load.session_count;
+      loads[cell].visible_object_count += load.visible_object_count;
+    }
+  }
+  for (const auto& [cell, load] : loads) {
+    report.add_cells(cell);
+    report.add_cell_costs(static_cast<float>(
+        estimate_cell_cost(load.session_count, static_cast<double>(load.visible_object_count))));
+  }
+  const std::shared_ptr<const proto::PlacementTable>& table = context_.content.placement->table;
+  if (table && !context_.has_current_table) *report.mutable_table() = *table;
 }
 
 void GatewayReporter::send_reports(bool is_leaving) {
   const std::string& address = context_.options.advertised_address;
   if (!address.empty()) context_.links.open_feed(directory_shard);
-  const WorkerReport& typical = select_typical_report();
-  LoadReport load;
-  Duration max_delay{};
-  for (const WorkerReport& report : reports_) {
-    load.add_report(report.load);
-    max_delay = std::max(max_delay, report.lowest_delay);
-  }
   for (auto& [shard, feed] : context_.links.get_feeds()) {
-    proto::GatewayReport report;
+    proto::PlacementReport report;
     report.set_address(address.empty() ? context_.options.name : address);
-    report.set_is_unadvertised(address.empty() || shard != directory_shard);
+    report.set_is_unadvertised(address.empty());
     report.set_is_leaving(is_leaving);
-    if (const auto delay = typical.delays.find(shard); delay != typical.delays.end())
-      report.set_delay_us(to_report_microseconds(delay->second));
-    report.set_lateness_us(
-        to_report_microseconds(std::max(typical.lateness, context_.lateness.get_lateness())));
-    report.set_has_lost_clients(typical.has_lost_clients);
-    if (shard == directory_shard) report.set_max_thread_delay_us(to_report_microseconds(max_delay));
-    if (!report.is_unadvertised()) {
-      load.write_loads(report);
-      context_.advisor.write_assignment(report);
-    } else if (shard == directory_shard) {
-      report.add_loads()->set_session_count(context_.exchange.count_sessions());
-    }
+    report.set_session_count(context_.exchange.count_sessions());
+    report.set_cpu_share(static_cast<float>(
+        std::ranges::max_element(reports_, {}, &WorkerReport::cpu_share)->cpu_share));
+    write_delays(shard, report);
+    if (shard == directory_shard) write_loads(report);
     proto::ToReplica message;
     message.set_gateway_report(report.SerializeAsString());
     feed.link.send(message);

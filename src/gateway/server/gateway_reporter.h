@@ -1,4 +1,4 @@
-// Tells the shards' leaders of this gateway's delay and rounds, and the directory of its sessions.
+// Tells the shards' leaders of this gateway's delay and rounds, and shard 0 of its load.
 #pragma once
 
 #include "gateway/server/mirror_context.h"
@@ -17,8 +17,11 @@ class GatewayReporter {
   void report_departure();
 
  private:
-  // Returns the report of the worker with the median delay, among those that have connections.
-  [[nodiscard]] const WorkerReport& select_typical_report() const;
+  // Returns the report of the worker with the median delay to `shard`, among those that have
+  // connections.
+  [[nodiscard]] const WorkerReport& select_typical_report(ShardId shard) const;
+  void write_delays(ShardId shard, proto::PlacementReport& report) const;
+  void write_loads(proto::PlacementReport& report) const;
   void send_reports(bool is_leaving);
 
   MirrorContext& context_;

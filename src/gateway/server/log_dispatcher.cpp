@@ -35,8 +35,10 @@ void LogDispatcher::handle_message(ShardFeed& feed, ConnectionId connection,
   }
   if (message->has_moved_district()) context_.links.install_addresses(message->moved_district());
   if (message->has_gateway_directory()) {
-    context_.advisor.install_directory(message->gateway_directory());
-    context_.content.directory = std::make_shared<std::string>(context_.advisor.get_directory());
+    auto placement = std::make_shared<Placement>(*context_.content.placement);
+    context_.has_current_table |=
+        placement->install_directive(feed.shard, message->gateway_directory(), now);
+    context_.content.placement = std::move(placement);
   }
   context_.world.get_mirror().handle_message(feed.shard, *message);
   if (message->has_locate_reply() || message->has_holder_locations())
@@ -76,6 +78,7 @@ void LogDispatcher::check_links(Instant now) {
 void LogDispatcher::handle_leader_change(ShardFeed& feed, Instant now) {
   feed.monitor.record_leader_change(now);
   end_import_warning(feed, now);
+  if (feed.shard == directory_shard) context_.has_current_table = false;
   const std::optional<LogIndex> surviving_index =
       feed.link.find_surviving_index(feed.subscription.get_term());
   if (surviving_index && feed.shard == directory_shard)

@@ -30,10 +30,10 @@ struct MirrorContext {
   NoticeQueue notices;
   InstalledDefinition definition;
   LevelMirror levels{environment, links, definition, *options.download_catalog};
-  GatewayAdvisor advisor{options.advertised_address};
   LatenessMonitor lateness{environment};
   CityContent content;
-  bool is_late = false;  // The main thread has recently waited for a CPU.
+  bool is_late = false;            // The main thread has recently waited for a CPU.
+  bool has_current_table = false;  // The present leader of shard 0 has sent the placement table.
   bool is_revoked = false;
 };
 

@@ -12,6 +12,8 @@ namespace {
 // Contents up to this size, which fits any built-in items, equal a saved state in every frame. It
 // also limits one frame's changes of larger contents, plus at most one item.
 constexpr std::size_t max_changed_byte_count = std::size_t{768} << 10U;
+// The first part of larger contents delays the results behind it, by 1 s at 1 Mbit/s.
+constexpr std::size_t max_initial_byte_count = std::size_t{128} << 10U;
 constexpr std::size_t max_throttled_changed_byte_count = std::size_t{16} << 10U;
 // The items that exceeded those limits leave a part of the downlink to the view.
 constexpr std::size_t max_deferred_byte_count = std::size_t{6} << 10U;
@@ -112,10 +114,10 @@ std::optional<proto::ItemChanges> SentContents::take_changes(const WorldProxy& w
   if (!has_changed && (is_throttled || unsent_items_.empty())) return std::nullopt;
   proto::ItemChanges changes;
   if (has_changed) {
-    const bool is_limited = is_throttled && has_large_contents(world.get_store(), holder.id);
-    write_changed_items(world, holder.id,
-                        is_limited ? max_throttled_changed_byte_count : max_changed_byte_count,
-                        changes);
+    std::size_t max_byte_count = max_changed_byte_count;
+    if ((is_throttled || items_.empty()) && has_large_contents(world.get_store(), holder.id))
+      max_byte_count = is_throttled ? max_throttled_changed_byte_count : max_initial_byte_count;
+    write_changed_items(world, holder.id, max_byte_count, changes);
   }
   for (std::size_t byte_count = 0;
        !is_throttled && !unsent_items_.empty() && byte_count < max_deferred_byte_count;) {

@@ -4,6 +4,7 @@
 #include <set>
 #include <variant>
 
+#include "gateway/balancing/gateway_advisor.h"
 #include "gateway/connection/installed_definition.h"
 #include "gateway/mirror/world_version.h"
 #include "gateway/proxy/upstream_batch.h"
@@ -18,7 +19,7 @@ struct CityContent {
   std::shared_ptr<const proto::WorldDefinition> definition;  // Null before the first one.
   std::shared_ptr<const GatewayLevels> levels;
   std::map<ShardId, std::shared_ptr<const proto::WorldFields>> world_fields;
-  std::shared_ptr<const std::string> directory;  // For GatewayAdvisor::install_directory.
+  std::shared_ptr<const Placement> placement = std::make_shared<Placement>();
 };
 
 // All members are of one moment, so `world` has everything that `links` confirms.

@@ -55,8 +55,8 @@ void PublicationReader::install_content(const CityContent& content) {
     if (std::exchange(content_.world_fields[shard], fields) != fields)
       context_.definition.get_world_fields().install_fields(shard, *fields);
   }
-  if (std::exchange(content_.directory, content.directory) != content.directory)
-    context_.load.advisor.install_directory(*content.directory);
+  if (std::exchange(content_.placement, content.placement) != content.placement)
+    context_.load.advisor.set_placement(content.placement);
 }
 
 void PublicationReader::handle_notification(const LeaderChange& change, Instant now) {

@@ -1,7 +1,5 @@
 #include "gateway/worker/worker.h"
 
-#include <spdlog/spdlog.h>
-
 namespace nimbara::gateway {
 
 Worker::Worker(Environment& environment, GatewayOptions options, WorkerExchange& exchange,
@@ -210,7 +208,7 @@ void Worker::check_timers(Instant now) {
     context_.feeds.trails.expire_trails(now);
     context_.logouts.check_logouts(now);
     channel_.established_session_count = count_established_sessions();
-    if (context_.definition.is_installed() && !shutdown_.has_started()) send_report(now);
+    if (context_.definition.is_installed() && !shutdown_.has_started()) send_report();
   }
   connections_.advance_character_requests(now);
   context_.accounts.send_due_requests(now);
@@ -226,24 +224,20 @@ void Worker::follow_token_secret() {
   shutdown_.close_all_connections("the gateway's token secret has changed");
 }
 
-void Worker::send_report(Instant now) {
+void Worker::send_report() {
   LoadState& load = context_.load;
-  const DelayRange delays = load.delays.get_lowest_delays();
-  load.recovery.record_sessions(load.session_count, delays.is_slow(), now);
-  if (load.delays.is_lossy()) load.recovery.record_fault(now);
   WorkerReport report{.worker_index = context_.worker_index,
-                      .lowest_delay = delays.minimum,
                       .lateness = load.delays.get_lateness(),
-                      .has_lost_clients = load.recovery.has_lost_clients(),
+                      .cpu_share = load.delays.get_cpu_share(),
+                      .is_slowed_by_load = load.delays.is_slowed_by_load(),
+                      .is_lossy = load.delays.is_lossy(),
                       .stages = rounds_.take_stage_report()};
-  spdlog::debug("worker {}: {} sessions; delay of {} to {} ms, with {} ms of lateness",
-                context_.worker_index, connections_.count_sessions(), delays.minimum / 1ms,
-                delays.maximum / 1ms, report.lateness / 1ms);
   for (const FeedStatus& feed : links_.get_feeds())
-    report.delays[feed.shard] = load.delays.get_delays(feed.shard).minimum;
+    report.delays[feed.shard] = load.delays.get_delays(feed.shard);
+  load.advisor.allow_moves(connections_.count_sessions());
   connections_.visit_sessions(ConnectionState::established, [&](PlayerSession& session) {
     session.send_advice();
-    session.report_load(report.load);
+    session.report_load(report.loads);
   });
   connections_.sort_established_sessions();
   if (!exchange_.upstream.is_full()) exchange_.upstream.push_message(std::move(report));

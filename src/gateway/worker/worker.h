@@ -44,7 +44,7 @@ class Worker final : public Process {
   void publish_status(Instant now);
   void check_timers(Instant now);
   void follow_token_secret();
-  void send_report(Instant now);
+  void send_report();
 
   WorkerExchange& exchange_;
   WorkerChannel& channel_;

@@ -6,7 +6,6 @@
 #include "core/mailbox.h"
 #include "core/stage.h"
 #include "gateway/connection/gateway_context.h"
-#include "gateway/connection/load_report.h"
 #include "gateway/worker/publication_queue.h"
 
 namespace nimbara::gateway {
@@ -22,11 +21,13 @@ struct ArrivingConnection {
 // From each worker that has the definition, a few times per second.
 struct WorkerReport {
   std::size_t worker_index = 0;
-  LoadReport load;
-  std::map<ShardId, Duration> delays;  // DelayRange::minimum of each linked shard.
-  Duration lowest_delay{};
+  CellLoads loads;
+  // As in DelayMonitor.
+  std::map<ShardId, DelayRange> delays;  // Of each linked shard.
   Duration lateness{};
-  bool has_lost_clients = false;
+  double cpu_share = 0;
+  bool is_slowed_by_load = false;
+  bool is_lossy = false;
   proto::StageReport stages;
 };
 

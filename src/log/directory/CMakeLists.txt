@@ -1,3 +1,3 @@
 nimbara_add_library(log_directory nimbara_authority_apply nimbara_authority_state
   nimbara_coordinator nimbara_core nimbara_log_districts nimbara_log_peers nimbara_log_pipeline
-  nimbara_protocol)
+  nimbara_placement nimbara_protocol)

@@ -47,6 +47,21 @@ TEST_F(PrivateStateTest, FragmentsInventoryAboveMessageSizeLimit) {
   EXPECT_EQ(player.get_client().get_private_state().inventory.size(), 2'000U);
 }
 
+TEST_F(PrivateStateTest, LargeInventoryDelaysNoResultByFiveSecondsOnASlowLink) {
+  const ObjectId character = get_log().add_account("ada", make_pose(0, 0));
+  for (int index = 0; index < 3'000; ++index)
+    get_log().add_item(character, std::string(1'000, 'x'));
+  const Player& player = start_player({.token = make_token("ada")});
+  wait_for_login(player);
+  player.host->downlink_bytes_per_second = 125'000;
+  SimulatedHost& gateway = get_active_gateway(player);
+  gateway.kill();
+  gateway.restart();
+  cluster_.run_for(500ms);
+  player.post_command([](Client& client) { client.send_action({}); });
+  EXPECT_TRUE(cluster_.run_until([&] { return !player.result_sequences.empty(); }, 4s));
+}
+
 TEST_F(PrivateStateTest, FollowsShopUntilItIsOutOfRange) {
   const ObjectId shop = get_log().add_object(proto::KIND_SHOP, make_pose(9, 0));
   const ObjectId sold_item = get_log().add_item(shop, "hat");

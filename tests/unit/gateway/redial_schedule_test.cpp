@@ -21,5 +21,14 @@ TEST(RedialScheduleTest, SlowAnswerLengthensTheConnectTimeoutTemporarily) {
   EXPECT_EQ(schedule.get_connect_timeout(address_count, now), 8s);
 }
 
+TEST(RedialScheduleTest, ConnectTimeoutStaysAboveTheFastestAnswer) {
+  const Instant now{1h};
+  RedialSchedule schedule;
+  schedule.record_answer(now - 2'800ms, now);
+  EXPECT_EQ(schedule.get_connect_timeout(/*address_count=*/2, now + 1min), 5'600ms);
+  schedule.record_standby_answer(now - 100ms, now);
+  EXPECT_EQ(schedule.get_connect_timeout(/*address_count=*/2, now + 1min), 2s);
+}
+
 }  // namespace
 }  // namespace nimbara::sdk

@@ -1,2 +1,2 @@
 nimbara_add_library(gateway_test_support
-  nimbara_gateway nimbara_client nimbara_game nimbara_test_support)
+  nimbara_gateway nimbara_client nimbara_game nimbara_placement nimbara_test_support)

@@ -162,10 +162,30 @@ FakeTransit FakeLog::teleport_group(const std::vector<ObjectId>& ids, const Pose
   return seal_group(ids.front(), destination, std::move(update));
 }
 
-void FakeLog::send_directory(const proto::GatewayDirectory& directory) {
+void FakeLog::send_table(proto::PlacementTable table) {
+  placement_.reset();
+  table.set_version(++sent_table_version_);
+  proto::PlacementDirective directive;
+  *directive.mutable_table() = std::move(table);
   proto::FromReplica message;
-  message.set_gateway_directory(directory.SerializeAsString());
+  message.set_gateway_directory(directive.SerializeAsString());
   broadcast_message(message);
+}
+
+void FakeLog::handle_gateway_report(ConnectionId connection, const std::string& bytes) {
+  proto::PlacementReport report;
+  if (sent_table_version_ != 0 || !report.ParseFromString(bytes)) return;
+  const auto send_directive = [this](ConnectionId gateway,
+                                     const proto::PlacementDirective& directive) {
+    proto::FromReplica message;
+    message.set_gateway_directory(directive.SerializeAsString());
+    environment_.send(gateway, message.SerializeAsString());
+  };
+  if (!placement_) {
+    placement_.emplace(definition.shard() == 0 ? static_cast<CityModel*>(this) : nullptr,
+                       send_directive, environment_.get_time());
+  }
+  placement_->handle_report(connection, std::move(report), environment_.get_time());
 }
 
 void FakeLog::broadcast_message(const proto::FromReplica& message) {
@@ -184,6 +204,7 @@ std::size_t FakeLog::count_cell_topics() const {
 
 void FakeLog::start_term() {
   ++term_;
+  placement_.reset();
   for (auto& [connection, subscriber] : subscribers_) {
     subscriber = {};
     send_status(connection);
@@ -207,6 +228,8 @@ void FakeLog::handle_message(ConnectionId connection, std::string_view bytes) {
     send_status(connection);
   } else if (message.has_subscribe()) {
     handle_subscribe(connection, message.subscribe());
+  } else if (message.has_gateway_report()) {
+    handle_gateway_report(connection, message.gateway_report());
   } else if (message.has_locate_request()) {
     handle_locate_request(connection, ObjectId{message.locate_request().object()});
   } else if (message.has_holder_search()) {
@@ -238,6 +261,7 @@ void FakeLog::handle_message(ConnectionId connection, std::string_view bytes) {
 }
 
 Instant FakeLog::poll() {
+  if (placement_) std::ignore = placement_->poll(environment_.get_time());
   if (environment_.get_time() < step_time_) return step_time_;
   step_time_ = environment_.get_time() + fake_slot_duration;
   ++slot_;

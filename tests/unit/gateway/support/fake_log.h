@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "log_client/feed_mirror.h"
+#include "placement/controller.h"
 #include "protocol/game.pb.h"
-#include "protocol/gateway_directory.pb.h"
 
 namespace nimbara {
 
@@ -26,7 +26,7 @@ struct FakeTransit {
   std::uint64_t sequence = 0;
 };
 
-class FakeLog final : public Process {
+class FakeLog final : public Process, private placement::CityModel {
  public:
   explicit FakeLog(Environment& environment);
 
@@ -52,8 +52,8 @@ class FakeLog final : public Process {
                              ShardId destination);
   // Adds the changes since the previous update, without a step.
   void broadcast_update(const proto::FeedUpdate& update);
-  // Sends it to every gateway, as the answer to its reports.
-  void send_directory(const proto::GatewayDirectory& directory);
+  // Sends it to every gateway with the next version, and stops the placement controller.
+  void send_table(proto::PlacementTable table);
   void broadcast_message(const proto::FromReplica& message);
   // Reports a new term, as a new leader would; subscriptions end.
   void start_term();
@@ -94,6 +94,12 @@ class FakeLog final : public Process {
     std::vector<Access> accesses;  // By object id, at the latest update.
   };
 
+  // The city has no ranges unless a test sends them.
+  [[nodiscard]] bool has_districts() const override { return false; }
+  [[nodiscard]] std::size_t count_characters() override { return 0; }
+  [[nodiscard]] const placement::LoadMap* predict_loads() override { return &predicted_loads_; }
+  void handle_gateway_report(ConnectionId connection, const std::string& bytes);
+
   ObjectId insert_object(Object object);
   void send_status(ConnectionId connection);
   void handle_subscribe(ConnectionId connection, const proto::Subscribe& subscribe);
@@ -121,6 +127,9 @@ class FakeLog final : public Process {
   std::uint64_t slot_ = 1'000;     // Also the tick.
   std::uint64_t extra_index_ = 0;  // The log index is slot_ plus the number of seals and imports.
   Instant step_time_;
+  placement::LoadMap predicted_loads_;
+  std::optional<placement::Controller> placement_;  // Starts with the first report of a term.
+  std::uint64_t sent_table_version_ = 0;
 };
 
 }  // namespace nimbara

@@ -1,0 +1,1 @@
+nimbara_add_library(placement nimbara_core nimbara_protocol)

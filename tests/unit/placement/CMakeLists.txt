@@ -1,0 +1,1 @@
+nimbara_add_tests(placement nimbara_gateway_balancing nimbara_placement)
