@@ -9,6 +9,7 @@
 //   `padding_byte_count`) up to `duration_ms`, as "time connection output".
 // - `expected_with_browser_delays`: Replaces `expected` for a client with the TypeScript client's
 //   delays.
+// - `gateways`: Replaces the two addresses.
 // - `ping_connection`: The other pings on this connection are outputs too, as `ping`.
 // - `expected_causes`: The `detail` of each `switched` event; none by default.
 #include <gmock/gmock.h>
@@ -27,6 +28,9 @@ using Json = nlohmann::json;
 
 class FailoverRunner final : private Environment, private ClientObserver {
  public:
+  explicit FailoverRunner(std::vector<std::string> addresses)
+      : client_(*this, {.gateway_addresses = std::move(addresses)}, *this) {}
+
   // Returns the client's outputs. It polls only after an input and at the requested time.
   std::vector<std::string> run_case(const Json& test_case) {
     ping_connection_ = ConnectionId{test_case.value("ping_connection", 0U)};
@@ -97,7 +101,7 @@ class FailoverRunner final : private Environment, private ClientObserver {
   std::uint64_t connection_count_ = 0;
   std::vector<std::string> outputs_;
   ConnectionId ping_connection_{};  // The only one whose pings are outputs.
-  Client client_{*this, {.gateway_addresses = {"ws://a.invalid:1", "ws://b.invalid:1"}}, *this};
+  Client client_;
 };
 
 TEST(FailoverVectorsTest, ClientHasTheExpectedOutputs) {
@@ -105,7 +109,8 @@ TEST(FailoverVectorsTest, ClientHasTheExpectedOutputs) {
   ASSERT_FALSE(cases.empty());
   for (const Json& test_case : cases) {
     SCOPED_TRACE(test_case.at("name").get<std::string>());
-    FailoverRunner runner;
+    FailoverRunner runner(test_case.value(
+        "gateways", std::vector<std::string>{"ws://a.invalid:1", "ws://b.invalid:1"}));
     EXPECT_EQ(runner.run_case(test_case), test_case.at("expected").get<std::vector<std::string>>());
     EXPECT_EQ(runner.switch_causes, test_case.value("expected_causes", std::vector<std::string>()));
   }

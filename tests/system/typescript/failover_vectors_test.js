@@ -7,6 +7,7 @@ import { Client } from "@nimbara/client";
 import { FromGatewaySchema, ToGatewaySchema } from "@nimbara/client/protocol";
 
 const START_TIME_MS = 3_600_000;
+const DEFAULT_GATEWAYS = ["ws://a.invalid:1", "ws://b.invalid:1"];
 
 function describeRequest(bytes, recordsPings) {
   const { type } = fromBinary(ToGatewaySchema, bytes);
@@ -16,7 +17,7 @@ function describeRequest(bytes, recordsPings) {
 }
 
 // Returns the client's outputs, and the causes of its switches.
-function runCase(context, { inputs, duration_ms: durationMs, ping_connection: pingConnection }) {
+function runCase(context, { inputs, duration_ms: durationMs, ping_connection: pingConnection, gateways = DEFAULT_GATEWAYS }) {
   let timeMs = 0;
   const outputs = [];
   const sockets = [];
@@ -54,7 +55,6 @@ function runCase(context, { inputs, duration_ms: durationMs, ping_connection: pi
       this.listeners.message({ data });
     }
   }
-  const gateways = ["ws://a.invalid:1", "ws://b.invalid:1"];
   const causes = [];
   new Client({ gateways, token: "", WebSocket: ScriptedSocket }).on("connection", ({ type, detail }) => {
     if (type === "switched") causes.push(detail);

@@ -9,25 +9,36 @@ using testing::AnyOf;
 
 class AdviceTest : public DistrictFixture {
  protected:
+  // A range from `start`, with the numbers of two gateways.
+  struct Range {
+    std::uint64_t start = 0;
+    std::uint32_t owner = 0;
+    std::uint32_t standby = 0;
+  };
+
   // Gateways 1 and 2 serve district 0, and gateways 3 and 4 the others.
   AdviceTest() {
     for (int count = 0; count < 5; ++count) {
       start_gateway({.replica_addresses = {"log:1"}}, /*is_advertised=*/true);
     }
     cluster_.run_for(100ms);
-    assign_districts("ws://gateway:1", {0});
-    assign_districts("ws://gateway:2", {0});
-    assign_districts("ws://gateway:3", {1, 2});
-    assign_districts("ws://gateway:4", {1, 2});
+    send_ranges({{0, 1, 2}, other_districts});
   }
 
-  void assign_districts(const std::string& address, const std::vector<std::uint32_t>& shards,
-                        std::uint64_t area_start = 0) {
-    proto::GatewayDirectory::Entry& entry = *directory_.add_gateways();
-    entry.set_address(address);
-    entry.mutable_shards()->Add(shards.begin(), shards.end());
-    entry.mutable_area_starts()->Resize(entry.shards_size(), area_start);
-    get_log().send_directory(directory_);
+  static std::uint64_t get_first_key(const Pose& pose) {
+    return get_area_cell(ShardId{}, pose.instance, pose.position) * keys_per_area_cell;
+  }
+
+  void send_ranges(const std::vector<Range>& ranges) {
+    proto::PlacementTable table;
+    for (const auto& [address, host] : gateways_) table.add_gateways()->set_address(address);
+    for (const Range& range : ranges) {
+      proto::PlacementTable::Range& entry = *table.add_ranges();
+      entry.set_start(range.start);
+      entry.set_owner(range.owner - 1);
+      entry.set_standby(range.standby - 1);
+    }
+    get_log().send_table(table);
     cluster_.run_for(10ms);
   }
 
@@ -52,7 +63,7 @@ class AdviceTest : public DistrictFixture {
         player.count_events(Event::active_closed) + player.count_events(Event::standby_closed), 0U);
   }
 
-  proto::GatewayDirectory directory_;
+  static constexpr Range other_districts{(std::uint64_t{1} << 40U) * keys_per_area_cell, 3, 4};
 };
 
 TEST_F(AdviceTest, RedirectsLoginBeforeAnyCellIsSubscribed) {
@@ -80,7 +91,7 @@ TEST_F(AdviceTest, FollowsCharacterToAnotherDistrictWithHysteresis) {
   player.post_command([](Client& client) { client.send_move({5'000, 0, 0}, 0); });
   cluster_.run_for(1s);
   player.longest_frame_gap = {};
-  cluster_.run_for(11s);
+  cluster_.run_for(37s);  // To 190 m beyond the border.
   expect_gateways(player, "ws://gateway:1", "ws://gateway:2");
   EXPECT_EQ(player.count_events(Event::switched), 0U);
   cluster_.run_for(15s);
@@ -89,13 +100,17 @@ TEST_F(AdviceTest, FollowsCharacterToAnotherDistrictWithHysteresis) {
   EXPECT_LT(player.longest_frame_gap, 2 * fake_slot_duration);
 }
 
-TEST_F(AdviceTest, AddedGatewayTakesItsShareAndNoOtherSessionMoves) {
-  for (int index = 0; index < 90; ++index) start_at(make_pose(-3'000, 400.0 * index), 0);
+TEST_F(AdviceTest, AddedGatewayTakesItsRangeAndNoOtherSessionMoves) {
+  const std::uint64_t start = get_first_key(make_pose(-3'000, 0));
+  const Range second_half{start + keys_per_area_cell / 2, 2, 1};
+  send_ranges({{0, 1, 2}, second_half, other_districts});
+  for (int index = 0; index < 90; ++index) start_at(make_pose(-3'000, 0), 0);
   cluster_.run_for(2s);
-  EXPECT_NEAR(count_sessions("ws://gateway:1"), 45, 12);
-  assign_districts("ws://gateway:5", {0});
+  const std::size_t second_count = count_sessions("ws://gateway:2");
+  send_ranges({{0, 1, 2}, {start + keys_per_area_cell / 6, 5, 1}, second_half, other_districts});
   cluster_.run_for(12s);
-  EXPECT_NEAR(count_sessions("ws://gateway:5"), 30, 12);
+  EXPECT_NEAR(count_sessions("ws://gateway:5"), 30, 4);
+  EXPECT_EQ(count_sessions("ws://gateway:2"), second_count);
   std::size_t switch_count = 0;
   for (const Player& player : players_) switch_count += player.count_events(Event::switched);
   EXPECT_EQ(switch_count, count_sessions("ws://gateway:5"));
@@ -106,12 +121,12 @@ TEST_F(AdviceTest, AreasKeepNeighborsTogetherAndSplitACrowd) {
   for (const double y_m : {-2'000, 100, 2'200}) {
     tiles[get_area_tile(make_pose(-2'950, y_m).position)] = make_pose(-2'950, y_m);
   }
-  const auto [crowded_tile, crowd_pose] = *std::next(tiles.begin());
-  directory_.Clear();
-  assign_districts("ws://gateway:1", {0}, get_first_area_key(0));
-  assign_districts("ws://gateway:2", {0}, get_first_area_key(crowded_tile));
-  assign_districts("ws://gateway:3", {0}, get_first_area_key(crowded_tile) + keys_per_tile / 2);
-  assign_districts("ws://gateway:4", {0}, get_first_area_key(crowded_tile + 1));
+  const Pose crowd_pose = std::next(tiles.begin())->second;
+  const std::uint64_t start = get_first_key(crowd_pose);
+  send_ranges({{0, 1, 2},
+               {start, 2, 3},
+               {start + keys_per_area_cell / 2, 3, 2},
+               {start + keys_per_area_cell, 4, 3}});
   for (int index = 0; index < 40; ++index) start_at(crowd_pose, 0);
   for (int index = 0; index < 5; ++index) start_at(tiles.begin()->second, 0);
   for (int index = 0; index < 7; ++index) start_at(tiles.rbegin()->second, 0);
@@ -126,7 +141,7 @@ TEST_F(AdviceTest, KeepsStandbyWhileAdvisedGatewayDoesNotAnswer) {
   for (int index = 0; index < 10; ++index) start_at(make_pose(-3'000, 0), 0);
   cluster_.run_for(2s);
   gateways_.at("ws://gateway:5")->pause();
-  assign_districts("ws://gateway:5", {0});
+  send_ranges({{0, 5, 1}, {other_districts.start, 2, 1}});
   const auto lacks_standby = [&] {
     return std::ranges::any_of(players_, [](const Player& player) {
       return player.get_client().get_standby_address().empty();
@@ -143,8 +158,7 @@ TEST_F(AdviceTest, PostponesMoveWhileNearbyShardIsDown) {
   shard_hosts_[1]->pause();
   cluster_.run_for(1s);
   player.longest_frame_gap = {};
-  directory_.Clear();
-  assign_districts("ws://gateway:5", {0});
+  send_ranges({{0, 5, 1}});
   cluster_.run_for(10s);
   EXPECT_EQ(player.count_events(Event::switched), 0U);
   EXPECT_LT(player.longest_frame_gap, 2 * fake_slot_duration);
@@ -169,16 +183,13 @@ TEST_F(AdviceTest, ReturnsToRestartedGateway) {
 using UndividedCityTest = GatewayFixture;
 
 TEST_F(UndividedCityTest, RedirectsNoLogin) {
-  proto::GatewayDirectory directory;
+  proto::PlacementTable table;
   for (int number = 1; number <= 3; ++number) {
     start_gateway({.replica_addresses = {"log:1"}}, /*is_advertised=*/true);
-    proto::GatewayDirectory::Entry& entry = *directory.add_gateways();
-    entry.set_address("ws://gateway:" + std::to_string(number));
-    entry.add_shards(0);
-    entry.add_area_starts(0);
+    table.add_gateways()->set_address("ws://gateway:" + std::to_string(number));
   }
   cluster_.run_for(100ms);
-  get_log().send_directory(directory);
+  get_log().send_table(table);
   cluster_.run_for(10ms);
   const Gateway& gateway = *gateways_.at("ws://gateway:1")->get_process<Gateway>();
   for (int index = 0; index < 12; ++index) {

@@ -53,9 +53,9 @@ class SlowGatewayTest : public SlowGatewayFixture, public testing::WithParamInte
 TEST_P(SlowGatewayTest, ClientsLeaveOnceAndReturnAfterRecovery) {
   const std::size_t initial_count = count_sessions(first_);
   GetParam().apply_to(first_);
-  run_players(3s);
+  run_players(2s);
   EXPECT_EQ(count_sessions(second_), player_count);
-  run_players(17s);
+  run_players(18s);
   EXPECT_EQ(count_events(Event::switched), initial_count);
 
   SlowFault{}.apply_to(first_);
@@ -149,10 +149,9 @@ TEST_F(OverloadTest, ReturnsGetRarerIfGatewayIsSlowOnlyUnderLoad) {
     const Instant now = first_.get_time();
     if (is_slow && now - std::exchange(slow_time, now) > 1s) onset_times.push_back(now);
   });
-  ASSERT_THAT(onset_times, testing::SizeIs(4));
+  ASSERT_THAT(onset_times, testing::SizeIs(3));
   EXPECT_GT(onset_times[1] - onset_times[0], 10s);
-  EXPECT_GT(onset_times[2] - onset_times[1], 20s);
-  EXPECT_GT(onset_times[3] - onset_times[2], 40s);
+  EXPECT_GT(onset_times[2] - onset_times[1], 60s);
 }
 
 // Either gateway has the CPU for 70% of the sessions.

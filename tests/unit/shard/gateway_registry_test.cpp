@@ -1,4 +1,4 @@
-#include "log/directory/slow_gateways.h"
+#include "protocol/placement.pb.h"
 #include "tests/unit/shard/shard_fixture.h"
 
 namespace nimbara::shard {
@@ -9,7 +9,7 @@ using testing::ElementsAre;
 class GatewayRegistryTest : public ShardTest {
  protected:
   void send_report(ConnectionId connection, const std::string& address, bool is_leaving = false) {
-    proto::GatewayReport report;
+    proto::PlacementReport report;
     report.set_address(address);
     report.set_is_leaving(is_leaving);
     proto::ToReplica message;
@@ -25,14 +25,11 @@ class GatewayRegistryTest : public ShardTest {
       if (does_other_report) send_report(other, "ws://b:1");
       advance_time(250ms);
       for (const proto::FromReplica& reply : take_replies(gateway)) {
-        proto::GatewayDirectory directory;
-        if (!reply.has_gateway_directory() || !directory.ParseFromString(reply.gateway_directory()))
+        proto::PlacementDirective directive;
+        if (!directive.ParseFromString(reply.gateway_directory()) || !directive.has_table())
           continue;
         std::string& text = directories.emplace_back();
-        for (const proto::GatewayDirectory::Entry& entry : directory.gateways()) {
-          EXPECT_THAT(entry.shards(), ElementsAre(0));
-          text += entry.address() + ";";
-        }
+        for (const auto& entry : directive.table().gateways()) text += entry.address() + ";";
       }
     }
     return directories;
@@ -71,10 +68,11 @@ TEST_F(GatewayRegistryTest, SlowGatewayLeavesTheStatusOnceNoGatewayReports) {
   };
   for (Duration elapsed{}; elapsed < 2s; elapsed += 250ms) {
     for (const ConnectionId connection : {gateway, other}) {
-      proto::GatewayReport report;
+      proto::PlacementReport report;
       report.set_address("name");
       report.set_is_unadvertised(true);
-      report.set_delay_us(connection == other ? 70'000 : 2'000);
+      report.set_min_delay_us(connection == other ? 70'000 : 2'000);
+      report.set_max_delay_us(report.min_delay_us());
       proto::ToReplica message;
       message.set_gateway_report(report.SerializeAsString());
       send_message(connection, message);
@@ -85,31 +83,6 @@ TEST_F(GatewayRegistryTest, SlowGatewayLeavesTheStatusOnceNoGatewayReports) {
 
   advance_time(4s);
   EXPECT_EQ(count_slow_machines(), 0);
-}
-
-TEST(SlowGatewaysTest, NamesOnlyAGatewayThatIsSlowerThanItsPeers) {
-  SlowGateways gateways;
-  Instant now{1h};
-  const auto report_delays = [&](const std::vector<std::uint32_t>& delays_ms) {
-    for (const Instant end_time = now + 4s; now < end_time; now += 250ms) {
-      for (std::size_t index = 0; index < delays_ms.size(); ++index) {
-        proto::GatewayReport report;
-        report.set_address(std::to_string(index));
-        report.set_delay_us(1'000 * delays_ms[index]);
-        report.set_has_lost_clients(delays_ms[index] > delays_ms[0]);
-        gateways.record_report(ConnectionId{index + 1}, report, now);
-      }
-    }
-    proto::Status status;
-    gateways.describe_slow_machines(status);
-    std::vector<std::string> lines;
-    for (const proto::SlowMachine& machine : status.slow_machines())
-      lines.push_back(machine.name() + ": " + machine.action());
-    return lines;
-  };
-  EXPECT_THAT(report_delays({60, 70}), ElementsAre());
-  EXPECT_THAT(report_delays({2, 70}), ElementsAre("1: clients switched"));
-  EXPECT_THAT(report_delays({2, 3}), ElementsAre());
 }
 
 }  // namespace
