@@ -1,4 +1,4 @@
-// Instances that scripts create and delete, with their occupants, through shards and faults.
+// Busy interiors, and instances that scripts create and delete, through shards and faults.
 #include "game/transaction/objects.h"
 #include "operations/launcher/world_division.h"
 #include "protocol/codec/conversions.h"
@@ -295,6 +295,32 @@ TEST(InstanceOutageTest, OccupantsOfAStoppedDistrictAreEvictedWhenItReturns) {
     if (replica.shard == shard) replica.host->restart();
   }
   run.wait_for_exit(2);
+  city.expect_no_violations();
+}
+
+// Together they cost 120 ms in each step of 50 ms. The containers keep the first cuts spatial.
+TEST(InteriorLoadTest, BusyInteriorsAtEqualCoordinatesRunAtTheFullClockRate) {
+  constexpr std::uint32_t interior_count = 40;
+  WorldBuilder builder = make_uniform_world();
+  std::vector<ObjectId> characters;
+  for (std::uint32_t instance = 1; instance <= interior_count; ++instance) {
+    characters.push_back(
+        builder.add_character({InstanceId{instance}, make_pose(40, 40).position}, /*balance=*/0));
+  }
+  ScriptedCity city(1, builder.get_world(), characters, /*node_count=*/6);
+  for (const SimulatedCity::Player& player : city.players)
+    city.send_action(player, make_action(player.character, "set_script_cost { cost_us: 3000 }"));
+  const auto expect_full_clock_rate = [&] {
+    city.cluster.run_for(15s);
+    for (const SimulatedCity::Player& player : city.players)
+      EXPECT_EQ(player.get_process().get_client().get_clock_rate(), 1);
+    EXPECT_LE(city.get_authority().get_metadata().map.partitions_size(), 12);
+  };
+  expect_full_clock_rate();
+  SimulatedHost& owner = *city.find_owner(characters.front());
+  owner.kill();
+  owner.restart();
+  expect_full_clock_rate();
   city.expect_no_violations();
 }
 
