@@ -22,7 +22,7 @@ class PlanningTest : public CoordinatorTest {
     std::vector<ObjectId> players;
     for (std::uint32_t instance = 1; instance <= count; ++instance) {
       add_objects(ObjectType::npc, 3, {200, 200, 5, instance});
-      players.push_back(add_objects(ObjectType::player, 1, {200, 200, 5, instance}).front());
+      players.push_back(add_objects(ObjectType::player, 1, {200, 200, 0, instance}).front());
     }
     return players;
   }
@@ -240,7 +240,7 @@ TEST_F(PlanningTest, InteriorsSplitFromTheCityAndMergeAfterTheirPlayersLeave) {
   const std::vector<ObjectId> players = add_objects(ObjectType::player, 400, {});
   start_world(8);
   for (std::uint32_t instance = 0; const ObjectId id : players)
-    scatter_objects({id}, {200, 200, 5, ++instance});
+    scatter_objects({id}, {200, 200, 0, ++instance});
   run_for(10s);
   EXPECT_LE(get_max_player_count(), options.split_player_count);
   run_for(40s);
