@@ -71,6 +71,7 @@ The [manual](../docs) describes the present.
 - [When an action runs, and how its parties meet](immediate-actions.md)
 - [Inputs whose handoff misses the step](overdue-actions.md)
 - [Planning partitions](partition-planning.md)
+- [Interiors: partitions by instance, and instances at run time](interiors.md)
 - [The node pool](node-pool.md)
 - [Time dilation](time-dilation.md)
 - [Detecting a failed simulation node](failure-detection.md)
