@@ -21,7 +21,8 @@ constexpr int work_instruction_count = 20'000;
 class AdmissionTest : public testing::Test {
  protected:
   // With two nodes, half of the players are on each.
-  void start_city(std::size_t player_count, std::size_t node_count, Duration work_duration) {
+  void start_city(std::size_t player_count, std::size_t node_count, Duration work_duration,
+                  bool is_first_privileged = false) {
     WorldBuilder builder = make_uniform_world();
     for (std::size_t index = 0; index < player_count; ++index) {
       const double position_m = index % node_count == 0 ? 50 : 450;
@@ -31,7 +32,8 @@ class AdmissionTest : public testing::Test {
     world.mutable_definition()->set_content(
         script::make_content(admission_source).SerializeAsString());
     city_.emplace(/*seed=*/1, world, std::vector<ObjectId>{}, node_count);
-    for (const ObjectId id : characters_) city_->add_player(id, /*is_privileged=*/false);
+    for (const ObjectId id : characters_)
+      city_->add_player(id, is_first_privileged && id == characters_.front());
     city_->cluster.run_for(3s);
     for (SimulatedHost* node : city_->nodes)
       node->script_instruction_duration = work_duration / work_instruction_count;
@@ -87,6 +89,30 @@ TEST_F(AdmissionTest, LightPlayerWithTheSameCostlyActionGoesFirst) {
   EXPECT_LE(run_load(20s, /*interval=*/200ms, /*light_interval=*/3s), 1s);
   EXPECT_GE(count_successful_actions() - initial_count, 950);
   EXPECT_EQ(city_->get_authority().get_metadata().last_session, last_session);
+}
+
+// The light player's node is overloaded, and each of its targets comes from the idle one, for a
+// script or for a built-in action.
+TEST_F(AdmissionTest, LightPlayerGetsDistantObjectsDuringAnOverload) {
+  start_city(/*player_count=*/40, /*node_count=*/2, /*work_duration=*/20ms,
+             /*is_first_privileged=*/true);
+  const SimulatedCity::Player& light_player = city_->players[0];
+  std::vector<std::uint64_t> sequences;
+  for (std::size_t round = 0; round < 150; ++round) {
+    for (std::size_t index = 2; index < characters_.size(); index += 2)
+      EXPECT_NE(city_->send_action(city_->players[index], script::make_script_action("work")), 0U);
+    if (round % 15 == 0) {
+      const ObjectId target = characters_[2 * sequences.size() + 1];
+      sequences.push_back(city_->send_action(
+          light_player, round % 2 == 0 ? script::make_script_action("read", target)
+                                       : make_action(target, "set_script_cost {}")));
+    }
+    city_->cluster.run_for(100ms);
+    if (round % 15 == 9) {
+      EXPECT_EQ(light_player.get_process().find_result(sequences.back()), proto::RESULT_OK)
+          << "round " << round;
+    }
+  }
 }
 
 // The windows fill, and each step at the slowest clock applies a part of them.

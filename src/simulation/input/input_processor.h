@@ -90,8 +90,8 @@ class InputProcessor {
   void accept_action(const Object& character, Controller& controller, proto::Input& input);
   void run_actions(ObjectId id, Controller& controller, const proto::TargetReply* reply,
                    bool is_admitted = false);
-  // Returns false, and queues the character for a turn, unless its first action may run now.
-  [[nodiscard]] bool admit_action(ObjectId id, const proto::Input::Action& action);
+  // Queues the character for a turn of `action`, which is its first.
+  void queue_action(ObjectId id, const proto::Input::Action& action);
   void examine_late_actions();
   // Returns whether to shed `action`, which is the character's first. It may slow the clock.
   [[nodiscard]] bool decide_shedding(ObjectId id, const proto::Input::Action& action);

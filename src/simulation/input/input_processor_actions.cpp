@@ -238,8 +238,8 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     // Each run of a handler needs a turn, because any of them may be the costly one.
     const bool is_blocked = scripts_.get_jobs().is_blocked(JobType::action, id);
     if (!is_admitted && !is_shed && !is_blocked && !waits_.contains(id) &&
-        !admit_action(id, action)) {
-      return;
+        (!context_.fair_queue.is_empty() || context_.fair_queue.is_budget_spent())) {
+      return queue_action(id, action);
     }
     game::ParsedAction parsed =
         action.is_rate_limited() || is_shed
@@ -251,8 +251,10 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     if (!resolve_parties(id, controller, parsed, reply) || !load_doors(id, parsed)) return;
     if (!is_scripted && !await_reservations(id, parsed)) return;
     // Many actions may have waited for the same party.
-    if (!is_admitted && !is_shed && waits_.contains(id) && context_.fair_queue.is_budget_spent())
+    if (!is_admitted && !is_shed && waits_.contains(id) && context_.fair_queue.is_budget_spent()) {
+      queue_action(id, action);
       return suspend_wait(id);
+    }
     const Pose previous_pose = character.pose;
     const bool is_due = Slot{action.due_slot()} <= context_.get_current_slot();
     // An action that has waited only for its actor's budget stays paced by the steps.
@@ -289,15 +291,10 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
   }
 }
 
-bool InputProcessor::admit_action(ObjectId id, const proto::Input::Action& action) {
-  FairQueue& queue = context_.fair_queue;
-  if (queue.is_empty() && !queue.is_budget_spent()) return true;
-  if (!queue.has_player(id)) {
-    queue.add_player(
-        id,
-        hash_action_type(game::parse_action(id, action.action(), action.is_privileged()).action));
-  }
-  return false;
+void InputProcessor::queue_action(ObjectId id, const proto::Input::Action& action) {
+  if (context_.fair_queue.has_player(id)) return;
+  context_.fair_queue.add_player(
+      id, hash_action_type(game::parse_action(id, action.action(), action.is_privileged()).action));
 }
 
 // The slowest clock frees the steps' time, but doesn't reduce the actions that players send. Only a
