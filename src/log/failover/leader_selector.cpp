@@ -12,8 +12,8 @@ namespace {
 constexpr int confirmation_round_count = 2;
 // If both ends of a cut link transferred at once, their successors might be cut off as well.
 constexpr int deferred_round_count = 4;
-// Until then, a transfer in another shard may still lower the number of broken links.
-constexpr int min_stalled_round_count = 4;
+// Until then, a deferred transfer in another shard may still lower the number of broken links.
+constexpr int min_stalled_round_count = deferred_round_count + confirmation_round_count;
 // Rounds repeat every second while a peer is missing.
 constexpr Duration round_lifetime = 3s;
 
@@ -188,9 +188,14 @@ std::optional<std::string> LeaderSelector::select_successor(
 std::optional<std::string> LeaderSelector::select_random_successor(const ProbeResult& result,
                                                                    Instant now) {
   const std::vector<std::string> addresses = collect_random_candidates(result);
-  stalled_round_count_ = addresses.empty() ? 0 : stalled_round_count_ + 1;
-  // The random delay keeps both ends of a link from always transferring at once.
-  if (stalled_round_count_ < min_stalled_round_count || random_backoff_.is_holding(now) ||
+  stalled_round_count_ =
+      addresses.empty() || random_backoff_.is_holding(now) ? 0 : stalled_round_count_ + 1;
+  // If both ends of a link transferred at once, each would then see a gain in going back. So the
+  // lower shard goes first, and a random delay separates the remaining cases.
+  const bool is_deferred = std::ranges::all_of(addresses, [&](const std::string& address) {
+    return should_defer_transfer(result, result.follower_replies.at(address));
+  });
+  if (stalled_round_count_ < (is_deferred ? 2 : 1) * min_stalled_round_count ||
       environment_.draw_random_number() % 2 == 0) {
     return std::nullopt;
   }

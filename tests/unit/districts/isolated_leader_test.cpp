@@ -253,7 +253,7 @@ TEST(LocalMinimumTest, LeadersLeaveACutLink) {
   EXPECT_EQ(LocalMinimumCity().count_cut_leader_links_after(30s), 0);
 }
 
-// The search is random, and succeeds that soon with about half of all seeds.
+// The search is random, and succeeds that soon with most seeds.
 TEST(LocalMinimumTest, RepairOftenTakesAtMostTenSeconds) {
   constexpr int min_success_count = 5;
   int success_count = 0;
