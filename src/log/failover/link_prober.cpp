@@ -13,6 +13,9 @@ constexpr Duration high_rate_probe_interval = 6ms;
 constexpr Duration min_stall_duration = 8ms;
 constexpr Duration high_rate_duration = 1s;
 constexpr Duration request_duration = 500ms;
+// A peer without a probe for this long is behind, and gets one probe per backlog_probe_interval.
+constexpr Duration max_peer_silence = 3 * probe_interval;
+constexpr Duration backlog_probe_interval = 7 * probe_interval;
 constexpr std::int64_t max_time_us = to_microseconds(Duration::max());
 
 }  // namespace
@@ -31,6 +34,7 @@ void LinkProber::handle_probe(const std::string& address, const proto::LinkProbe
   const auto entry = links_.find(address);
   if (entry == links_.end()) return;
   Link& link = entry->second;
+  link.receipt_time = now;
   if (probe.needs_high_rate()) request_expiry_time_ = now + request_duration;
   const std::int64_t receipt_time_us =
       to_microseconds(now.time_since_epoch() - monitor_.get_recent_work());
@@ -56,6 +60,10 @@ Instant LinkProber::poll(const proto::LinkProbe& report, Instant now) {
     probe.set_send_time_us(to_microseconds(now.time_since_epoch()));
     probe.set_needs_high_rate(now < stall_expiry_time_);
     for (auto& [address, link] : links_) {
+      if (now - link.receipt_time > max_peer_silence &&
+          now - link.send_time < backlog_probe_interval)
+        continue;
+      link.send_time = now;
       const std::optional<std::int64_t> offset_us =
           std::exchange(link.echo_offset_us, std::nullopt);
       probe.set_echo_time_us(offset_us ? probe.send_time_us() + *offset_us : 0);

@@ -32,6 +32,8 @@ class LinkProber {
   struct Link {
     DelayWindow round_trips;
     Duration last_round_trip{};
+    Instant receipt_time;  // Of the latest probe, as is the next.
+    Instant send_time;
     // The peer's send time minus the local receipt time, of the probe to echo next.
     std::optional<std::int64_t> echo_offset_us;
   };

@@ -9,6 +9,10 @@
 namespace nimbara::shard {
 namespace {
 
+// In slots. A gateway without a request for this long gets fewer empty updates.
+constexpr std::uint64_t max_request_age = 8;
+constexpr std::uint64_t lagging_update_period = 5;
+
 using Purpose = CopyRequester::Purpose;
 using Update = proto::FeedUpdate;
 
@@ -71,7 +75,10 @@ void Feed::handle_event(SlotEnd /*slot_end*/) {
   send_replays();
   for (auto& [connection, subscriber] : subscribers_) {
     serve_subscriber(subscriber);
-    if (subscriber.is_synchronized && !subscriber.has_update_in_slot) {
+    // A gateway sends its next probe when it has read the answer to the previous one.
+    const bool is_lagging = subscriber.interest && ++subscriber.request_age > max_request_age;
+    if (subscriber.is_synchronized && !subscriber.has_update_in_slot &&
+        (!is_lagging || subscriber.request_age % lagging_update_period == 0)) {
       send_update(subscriber, make_header());
     }
     subscriber.has_update_in_slot = false;
@@ -82,6 +89,7 @@ void Feed::handle_event(std::unique_ptr<SubscriptionRequest> request) {
   if (request->contents) unconfirmed_object_count_ += request->contents->objects.size();
   const auto [entry, is_new] = subscribers_.try_emplace(request->connection, *request, mailboxes_);
   Subscriber& subscriber = entry->second;
+  subscriber.request_age = 0;
   subscriber.needs_definition = request->role != Role::simulation;
   if (is_new && request->role == Role::gateway) {
     subscriber.event_cursors.emplace();

@@ -52,6 +52,7 @@ class Feed {
     std::optional<LogIndex> replay_index;
     bool is_refused = false;  // It gets nothing more, and its connection is about to end.
     bool has_update_in_slot = false;
+    std::uint64_t request_age = 0;     // In slots, of the latest request.
     bool has_dropped_replies = false;  // And has not been told so.
     bool needs_definition = true;      // A node gets it with its session instead.
     // The queue limit excludes it: the largest snapshot from the latest reset on.
