@@ -1,6 +1,4 @@
-// Each role in turn is offered twice its capacity.
-#include <gtest/gtest-spi.h>
-
+// Each role in turn is offered twice its capacity, or more.
 #include <ranges>
 
 #include "tests/simulator/open_loop_load.h"
@@ -133,10 +131,9 @@ class CapacityTest : public testing::TestWithParam<std::uint64_t> {
     return report;
   }
 
-  double measure_fourfold_overload_wait_s(const std::vector<SimulatedHost*>& hosts) {
+  void start_fourfold_overload(const std::vector<SimulatedHost*>& hosts) {
     const Duration cost = calibrate_cost(hosts, &SimulatedHost::receive_duration, /*cpu_count=*/4);
     for (SimulatedHost* host : hosts) host->receive_duration = cost;
-    return load_->run_load(20s, action_interval).longest_wait_s;
   }
 
   [[nodiscard]] std::vector<SimulatedHost*> list_replica_hosts() const {
@@ -218,15 +215,21 @@ TEST_P(CapacityTest, PlayerWithinItsFairShareIsNotRefused) {
   EXPECT_EQ(count_refusals_above_floor(), 0);
 }
 
-// Both are expected to fail: a known issue of README.md.
-TEST_P(CapacityTest, KnownDefectFourTimesTheLogsCapacityExceedsFiveSeconds) {
-  const double longest_wait_s = measure_fourfold_overload_wait_s(list_replica_hosts());
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest_wait_s, 5), "longest_wait_s");
+TEST_P(CapacityTest, FourTimesTheLogsCapacityKeepsFiveSecondsAndTheLeader) {
+  const SimulatedCity::Replica& leader = *city_.find_leader();
+  const Term term = leader.find_process()->get_raft_status().term;
+  const SessionId last_session = city_.get_authority().get_metadata().last_session;
+  start_fourfold_overload(list_replica_hosts());
+  EXPECT_LE(load_->run_load(20s, action_interval).longest_wait_s, 5);
+  EXPECT_EQ(leader.find_process()->get_raft_status().term, term);
+  EXPECT_EQ(city_.get_authority().get_metadata().last_session, last_session);
 }
 
-TEST_P(CapacityTest, KnownDefectFourTimesTheGatewaysCapacityExceedsFiveSeconds) {
-  const double longest_wait_s = measure_fourfold_overload_wait_s(city_.gateways);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest_wait_s, 5), "longest_wait_s");
+// The backlog of the first second takes longer: a known issue of README.md.
+TEST_P(CapacityTest, FourTimesTheGatewaysCapacitySettlesBelowFiveSeconds) {
+  start_fourfold_overload(city_.gateways);
+  std::ignore = load_->run_load(14s, action_interval);
+  EXPECT_LE(load_->run_load(10s, action_interval).longest_wait_s, 5);
 }
 
 // Each player sends too rarely for its own counts to show an excess. An action takes 200 ms, so the
