@@ -36,6 +36,8 @@ async function measureLogins(description, prefix) {
   await sleep(10_000); // The characters become dormant.
 }
 
+await measureLogins("new accounts, in cold processes", "first");
+await measureLogins("the same users again", "first");
 await measureLogins("new accounts", "new");
 await measureLogins("the same users again", "new");
 await importUsers("early");

@@ -1,6 +1,6 @@
 // Offers one node up to ten times its capacity of actions or queries, and prints the goodput, the waits and the takeovers.
 // Usage: node bench/features/overload.js [cheap|costly|query]...    NIMBARA_EXECUTABLE selects another release.
-// The light player sends the crowd's action once per second. The bystander sends an empty one.
+// Three light players each send the crowd's action every 3 s. A bystander sends an empty one every second.
 import { fork } from "node:child_process";
 import { once } from "node:events";
 import fs from "node:fs";
@@ -10,7 +10,7 @@ import { makeArray } from "./measurement.js";
 const PLAYER_COUNT = 600;
 const WARMUP_S = 4;
 const MEASUREMENT_S = 6;
-const LOAD_FACTORS = [0.8, 1, 2, 10];
+const LOAD_FACTORS = [1, 2, 10]; // Of the highest goodput so far.
 const TABLES = `
 [view]
 near_radius_m = 5
@@ -48,14 +48,14 @@ async function callCrowd(command) {
   return (await once(crowd, "message"))[0];
 }
 await callCrowd({ gateways: cluster.gateways, tokens: makeArray(PLAYER_COUNT, (index) => cluster.makeToken(`player${index}`)) });
-const [lightPlayer, bystander] = await cluster.connectClients("light", "bystander");
+const [bystander, ...lightPlayers] = await cluster.connectClients("bystander", "light0", "light1", "light2");
 
-// Returns the longest wait in ms, and marks it if an action was refused.
-async function measureLongestWait(client, actionName) {
+// The `clients` take turns. Returns the longest wait in ms, and marks it if an action was refused.
+async function measureLongestWait(clients, actionName) {
   const waits = [];
   for (let second = 0; second < WARMUP_S + MEASUREMENT_S; ++second, await sleep(1000)) {
     const startTimeMs = performance.now();
-    waits.push(client.actions.call(actionName, 1).then(({ isOk }) => ({ isOk, waitMs: performance.now() - startTimeMs })));
+    waits.push(clients[second % clients.length].actions.call(actionName, 1).then(({ isOk }) => ({ isOk, waitMs: performance.now() - startTimeMs })));
   }
   const results = await Promise.all(waits);
   return `${Math.max(...results.map(({ waitMs }) => waitMs)).toFixed(0)} ms${results.every(({ isOk }) => isOk) ? "" : " (refused)"}`;
@@ -73,22 +73,21 @@ async function measureNodeCpuS() {
 async function runStage(actionName, label, rate) {
   const [{ okCount, refusedCount, longestWaitMs }, lightWait, bystanderWait, nodeCpuS] = await Promise.all([
     callCrowd({ actionName, rate, warmupS: WARMUP_S, measurementS: MEASUREMENT_S }),
-    measureLongestWait(lightPlayer, actionName),
-    measureLongestWait(bystander, "empty"),
+    measureLongestWait(lightPlayers, actionName),
+    measureLongestWait([bystander], "empty"),
     measureNodeCpuS(),
   ]);
   const formatRate = (count) => (count / MEASUREMENT_S).toFixed(0).padStart(6);
   console.log(`${actionName} ${label.padEnd(11)} ok ${formatRate(okCount)}/s, ${(okCount / nodeCpuS).toFixed(0)} per CPU second of the node,` +
-    ` refused ${formatRate(refusedCount)}/s; longest waits: crowd ${longestWaitMs.toFixed(0)} ms, light player ${lightWait}, bystander ${bystanderWait}`);
+    ` refused ${formatRate(refusedCount)}/s; longest waits: crowd ${longestWaitMs.toFixed(0)} ms, light players ${lightWait}, bystander ${bystanderWait}`);
   await sleep(5000); // The clock recovers.
   return okCount / MEASUREMENT_S;
 }
 
 for (const actionName of process.argv.length > 2 ? process.argv.slice(2) : ["cheap", "costly", "query"]) {
-  const capacity = await runStage(actionName, "closed loop");
-  const goodputs = [];
-  for (const factor of LOAD_FACTORS) goodputs.push(await runStage(actionName, `${factor} times`, factor * capacity));
-  const percentage = (100 * goodputs.at(-1)) / Math.max(capacity, ...goodputs);
+  const goodputs = [await runStage(actionName, "closed loop")];
+  for (const factor of LOAD_FACTORS) goodputs.push(await runStage(actionName, `${factor} times`, factor * Math.max(...goodputs)));
+  const percentage = (100 * goodputs.at(-1)) / Math.max(...goodputs);
   console.log(`${actionName}: ${percentage.toFixed(0)}% of the peak goodput at ten times; ${(await cluster.fetchStatus()).failover_count ?? 0} takeovers so far`);
 }
 process.exit(0);
