@@ -1,8 +1,9 @@
+#include "simulation/admission/fair_queue.h"
+
 #include <gtest/gtest.h>
 
 #include <map>
 
-#include "simulation/admission/fair_queue.h"
 #include "simulation/admission/overload_detector.h"
 
 namespace nimbara::simulation {
