@@ -10,7 +10,7 @@ import { makeArray } from "./measurement.js";
 const PLAYER_COUNT = 600;
 const WARMUP_S = 4;
 const MEASUREMENT_S = 6;
-const LOAD_FACTORS = [1, 2, 10]; // Of the highest goodput so far.
+const ROUND_COUNT = 3;
 const TABLES = `
 [view]
 near_radius_m = 5
@@ -80,14 +80,21 @@ async function runStage(actionName, label, rate) {
   const formatRate = (count) => (count / MEASUREMENT_S).toFixed(0).padStart(6);
   console.log(`${actionName} ${label.padEnd(11)} ok ${formatRate(okCount)}/s, ${(okCount / nodeCpuS).toFixed(0)} per CPU second of the node,` +
     ` refused ${formatRate(refusedCount)}/s; longest waits: crowd ${longestWaitMs.toFixed(0)} ms, light players ${lightWait}, bystander ${bystanderWait}`);
-  await sleep(5000); // The clock recovers.
+  await sleep(3000); // The clock recovers.
   return okCount / MEASUREMENT_S;
 }
 
+const getMedian = (values) => values.toSorted((first, second) => first - second)[values.length >> 1];
+
 for (const actionName of process.argv.length > 2 ? process.argv.slice(2) : ["cheap", "costly", "query"]) {
-  const goodputs = [await runStage(actionName, "closed loop")];
-  for (const factor of LOAD_FACTORS) goodputs.push(await runStage(actionName, `${factor} times`, factor * Math.max(...goodputs)));
-  const percentage = (100 * goodputs.at(-1)) / Math.max(...goodputs);
+  // The two loads alternate, because the speed of a shared machine drifts. The lower one just saturates the node.
+  const capacity = await runStage(actionName, "2 times", 2 * (await runStage(actionName, "closed loop")));
+  const [peakGoodputs, overloadGoodputs] = [[], []];
+  for (let round = 0; round < ROUND_COUNT; ++round) {
+    peakGoodputs.push(await runStage(actionName, "1.25 times", 1.25 * capacity));
+    overloadGoodputs.push(await runStage(actionName, "10 times", 10 * capacity));
+  }
+  const percentage = (100 * getMedian(overloadGoodputs)) / getMedian(peakGoodputs);
   console.log(`${actionName}: ${percentage.toFixed(0)}% of the peak goodput at ten times; ${(await cluster.fetchStatus()).failover_count ?? 0} takeovers so far`);
 }
 process.exit(0);
