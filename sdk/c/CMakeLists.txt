@@ -9,8 +9,8 @@ endforeach()
 file(GLOB client_sources CONFIGURE_DEPENDS ../cpp/*.cpp)
 add_library(nimbara_c SHARED nimbara.cpp update_collector.cpp ${client_sources}
             ../../src/protocol/codec/client_rows.cpp ../../src/protocol/codec/conversions.cpp
-            ../../src/protocol/codec/posture.cpp ../../src/protocol/codec/state_patch.cpp
-            ../../src/protocol/codec/view_sections.cpp)
+            ../../src/protocol/codec/instance_ids.cpp ../../src/protocol/codec/posture.cpp
+            ../../src/protocol/codec/state_patch.cpp ../../src/protocol/codec/view_sections.cpp)
 include(private_schemas.cmake)
 nimbara_enable_unity(nimbara_c)
 target_include_directories(nimbara_c PRIVATE ../cpp)
