@@ -9,6 +9,7 @@
 #include "auth/token_key_watcher.h"
 #include "cli/archive_check.h"
 #include "cli/commands.h"
+#include "monitoring/cpu_ticks.h"
 #include "monitoring/metrics_server.h"
 #include "monitoring/timing_recorder.h"
 #include "net/address.h"
@@ -262,7 +263,10 @@ void run_gateway(const GatewayArguments& arguments) {
               has_thread_count ? 1 : GatewayOptions{}.min_worker_connection_count,
           .other_shards = other_shards,
           .get_token_secret = get_token_secret,
-          .get_token_keys = watch_token_keys(arguments)});
+          .get_token_keys = watch_token_keys(arguments),
+          .measure_stolen_share = [meter = StealMeter()]() mutable {
+            return meter.measure_stolen_share();
+          }});
 }
 
 void run_voice(const VoiceArguments& arguments) {

@@ -2,13 +2,12 @@
 
 #include <fmt/core.h>
 #include <google/protobuf/io/coded_stream.h>
-#include <sched.h>
 
 #include <array>
 #include <numeric>
-#include <sstream>
 #include <utility>
 
+#include "monitoring/cpu_ticks.h"
 #include "net/credentials.h"
 #include "protocol/codec/message_fingerprint.h"
 #include "protocol/codec/packed_moves.h"
@@ -22,34 +21,6 @@ constexpr std::uint64_t sampling_divisor = 16;
 // While the file blocks, further entries are dropped.
 constexpr std::size_t max_queued_byte_count = std::size_t{16} << 20U;
 constexpr char inputs_tag = proto::FromReplica::kInputsFieldNumber << 3U | 2U;
-
-struct CpuTicks {
-  std::uint64_t stolen_count = 0;
-  std::uint64_t idle_count = 0;
-  std::uint64_t total_count = 0;
-};
-
-// Sums over the CPUs on which this thread may run.
-CpuTicks read_cpu_ticks() {
-  cpu_set_t cpus{};
-  ::sched_getaffinity(0, sizeof cpus, &cpus);
-  CpuTicks ticks;
-  std::ifstream file("/proc/stat");
-  constexpr std::string_view prefix = "cpu";
-  for (std::string line; std::getline(file, line) && line.starts_with(prefix);) {
-    if (line[prefix.size()] == ' ') continue;  // The sum of all CPUs.
-    std::istringstream fields(line.substr(prefix.size()));
-    int cpu = 0;
-    std::array<std::uint64_t, 8> counts{};  // From user to steal.
-    fields >> cpu;
-    for (std::uint64_t& count : counts) fields >> count;
-    if (!CPU_ISSET(cpu, &cpus)) continue;
-    ticks.stolen_count += counts.back();
-    ticks.idle_count += counts[3] + counts[4];  // Idle, and waiting for I/O.
-    ticks.total_count += std::reduce(counts.begin(), counts.end());
-  }
-  return ticks;
-}
 
 // Returns 0 for an empty message.
 int read_first_field_number(std::string_view message) {

@@ -17,6 +17,7 @@ constexpr Duration first_plan_delay = 1'500ms;
 constexpr Duration report_timeout = 3s;
 constexpr Duration max_report_delay = 1s;
 constexpr Duration cpu_time_constant = 2s;
+constexpr double min_available_cpu_share = 0.1;
 // The restart of a gateway within this time moves only its own clients.
 constexpr Duration vacancy_duration = 20s;
 // While the total load changes by this fraction within that time, an imbalance may be only the
@@ -69,7 +70,10 @@ void Controller::handle_report(ConnectionId connection, proto::PlacementReport r
   const auto& costs = gateway.report.cell_costs();
   const double load = has_range_role(gateway) ? std::reduce(costs.begin(), costs.end(), 0.0)
                                               : gateway.report.session_count();
-  gateway.cpu_share = std::lerp(gateway.cpu_share, gateway.report.cpu_share(), weight);
+  gateway.stolen_share = std::lerp(gateway.stolen_share, gateway.report.stolen_share(), weight);
+  const double available_share = std::max(1 - gateway.stolen_share, min_available_cpu_share);
+  gateway.cpu_share =
+      std::lerp(gateway.cpu_share, gateway.report.cpu_share() / available_share, weight);
   gateway.served_load = std::lerp(gateway.served_load, load, weight);
   send_directive(gateway, /*is_repeated=*/false, now);
 }
@@ -102,7 +106,12 @@ void Controller::describe_slow_machines(proto::Status& status) const {
     machine.set_delay_us(gateway.report.min_delay_us());
     machine.set_peer_delay_us(to_microseconds(gateway.peer_delay));
     machine.set_lateness_us(gateway.report.lateness_us());
-    if (gateway.has_lost_clients) machine.set_action("clients switched");
+    if (!gateway.has_lost_clients) continue;
+    machine.set_action(
+        gateway.is_starved
+            ? fmt::format("clients switched, because {:.0f}% of its CPU time is stolen",
+                          100 * gateway.stolen_share)
+            : "clients switched");
   }
 }
 
@@ -151,7 +160,9 @@ bool Controller::divide_city(const std::vector<std::string>& usable_gateways) {
   const bool has_new_gateway = std::ranges::any_of(usable_gateways, [&](const std::string& name) {
     return !owners.contains(name) && gateways_.at(name).hold_duration == Duration{};
   });
-  if (!has_new_gateway || (count < min_divided_gateway_count && !city_->has_districts()))
+  const bool has_lost_owner = loads_.get_cell_count() == 0 && owners.size() > count;
+  if (!(has_new_gateway || has_lost_owner) ||
+      (count < min_divided_gateway_count && !city_->has_districts()))
     return true;
   const LoadMap* prediction = city_->predict_loads();
   if (prediction == nullptr) return false;

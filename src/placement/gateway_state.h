@@ -18,18 +18,19 @@ enum class Health : std::uint8_t {
 };
 
 struct GatewayState {
-  [[nodiscard]] Duration get_delay() const { return report.min_delay_us() * 1us; }
-
   ConnectionId connection{};
   Instant report_time;
   proto::PlacementReport report;
   // Moving averages.
-  double cpu_share = 0;
+  double cpu_share = 0;  // Of the time that is not stolen.
+  double stolen_share = 0;
   double served_load = 0;
 
   // Of slow_gateways.h.
   Health health = Health::healthy;
   SlownessDetector detector{{.margin = 20ms}};
+  bool is_starved = false;  // Far more of its CPU time is stolen than of its peers'.
+  Duration delay{};         // As reported, or as a starved gateway would have it under load.
   Duration peer_delay{};
   Instant excess_time = Instant::min();  // When it last was slow with clients that stayed.
   bool has_lost_clients = false;         // Since it was last healthy.

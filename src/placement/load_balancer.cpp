@@ -47,7 +47,7 @@ constexpr Duration first_shed_delay = 2s;  // A shorter slowness ends before its
 // Returns whether it is far slower than its peers, although it has spare CPU time.
 bool is_faulty(const GatewayState* gateway) {
   return gateway->health == Health::slow && gateway->cpu_share < target_cpu_share &&
-         gateway->get_delay() > get_evacuation_threshold(gateway->peer_delay);
+         gateway->delay > get_evacuation_threshold(gateway->peer_delay);
 }
 
 }  // namespace
@@ -123,7 +123,7 @@ std::vector<double> LoadBalancer::estimate_capacities(bool uses_reserve, Instant
       capacity = gateway->served_load * max_cpu_share / gateway->cpu_share;
     if (gateway->health != Health::healthy) capacity = std::min(capacity, gateway->shed_limit);
     if ((!uses_reserve && now < gateway->hold_end_time) ||
-        gateway->get_delay() > gateway->peer_delay + max_receiving_delay_excess)
+        gateway->delay > gateway->peer_delay + max_receiving_delay_excess)
       capacity = std::min(capacity, gateway->load);
   }
   return capacities;

@@ -16,7 +16,12 @@ constexpr Duration min_evacuation_interval = 4s;
 constexpr Duration max_evacuation_interval = 64s;
 // A large city has independent faults at the same time.
 constexpr std::size_t gateways_per_independent_fault = 32;
+// A gateway is starved from the first excess over its peers' stolen share, down to the second.
+constexpr double starved_steal_excess = 0.25;
+constexpr double recovered_steal_excess = 0.1;
 constexpr Duration min_hold_duration = 10s;
+// A wrong return costs two switches for each client, so a large gateway waits longer.
+constexpr Duration hold_duration_per_session = 100ms;
 constexpr Duration max_hold_duration = 10min;
 constexpr int hold_growth_factor = 6;
 constexpr Duration relapse_interval = 2min;
@@ -40,16 +45,26 @@ void SlowGateways::compare_gateways(GatewayStates& gateways, Instant now) {
   const Duration peer_delay = 1us * find_lower_median(gateways, [](const GatewayState& gateway) {
                                 return gateway.report.max_delay_us();
                               });
+  const double peer_stolen_share =
+      find_lower_median(gateways, [](const GatewayState& gateway) { return gateway.stolen_share; });
   std::size_t recently_slow_count = 0;
   for (auto& [name, gateway] : gateways) {
+    gateway.is_starved = gateway.stolen_share - peer_stolen_share >
+                         (gateway.is_starved ? recovered_steal_excess : starved_steal_excess);
+    gateway.delay = std::max<Duration>(
+        gateway.report.min_delay_us() * 1us,
+        gateway.is_starved ? 2 * get_evacuation_threshold(peer_delay) : Duration{});
     gateway.peer_delay = peer_delay;
-    gateway.detector.compare_delays(now, gateway.get_delay(), peer_delay);
+    gateway.detector.compare_delays(now, gateway.delay, peer_delay);
     if (!gateway.detector.is_slow() && !gateway.detector.has_excess()) {
       gateway.health = Health::healthy;
       gateway.has_lost_clients = false;
     } else if (gateway.health == Health::healthy && gateway.detector.is_slow()) {
       gateway.health = Health::slow;
     }
+    // Without clients it costs no switch, and keeps the logins away.
+    if (gateway.is_starved && gateway.report.session_count() == 0)
+      gateway.health = Health::evacuating;
     if (now < gateway.hold_end_time &&
         (gateway.health != Health::healthy || gateway.report.is_lossy()))
       gateway.hold_end_time = std::max(gateway.hold_end_time, now + min_loss_free_duration);
@@ -66,8 +81,9 @@ void SlowGateways::compare_gateways(GatewayStates& gateways, Instant now) {
     return;
   const Duration threshold = get_evacuation_threshold(peer_delay);
   for (auto& [name, gateway] : gateways) {
-    if (gateway.health == Health::evacuating || gateway.get_delay() <= threshold ||
-        gateway.report.session_count() == 0 || gateway.report.is_slowed_by_load())
+    if (gateway.health == Health::evacuating || gateway.delay <= threshold ||
+        gateway.report.session_count() == 0 ||
+        (gateway.report.is_slowed_by_load() && !gateway.is_starved))
       continue;
     gateway.health = Health::evacuating;
     start_hold(gateway, now);
@@ -83,9 +99,10 @@ void SlowGateways::compare_gateways(GatewayStates& gateways, Instant now) {
 void start_hold(GatewayState& gateway, Instant now) {
   if (!std::exchange(gateway.has_lost_clients, true) && now >= gateway.hold_end_time) {
     const bool is_relapse = now - relapse_interval < gateway.hold_end_time;
-    gateway.hold_duration =
-        is_relapse ? std::min(hold_growth_factor * gateway.hold_duration, max_hold_duration)
-                   : min_hold_duration;
+    const Duration duration = is_relapse
+                                  ? hold_growth_factor * gateway.hold_duration
+                                  : hold_duration_per_session * gateway.report.session_count();
+    gateway.hold_duration = std::clamp(duration, min_hold_duration, max_hold_duration);
   }
   gateway.hold_end_time = now + gateway.hold_duration;
 }

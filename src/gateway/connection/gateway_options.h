@@ -53,6 +53,8 @@ struct GatewayOptions {
   std::function<std::string()> get_token_secret;
   // If present, returns the keys that may sign tokens without privileges. It is called likewise.
   std::function<PublicKeys()> get_token_keys;
+  // If present, returns the stolen share of its CPUs' time since the previous call.
+  std::function<double()> measure_stolen_share;
 };
 
 }  // namespace nimbara

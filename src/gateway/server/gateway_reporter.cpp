@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration max_report_interval =
     GatewayTiming::report_interval + 3 * GatewayTiming::timer_interval;
+constexpr Duration steal_sample_interval = 1s;
 
 std::uint32_t to_report_microseconds(Duration duration) {
   return static_cast<std::uint32_t>(to_microseconds(std::min<Duration>(duration, 1h)));
@@ -32,6 +33,10 @@ void GatewayReporter::send_reports_if_due(Instant now) {
   if (reported_workers_.size() < reports_.size() && now < deadline_) return;
   deadline_ = now + max_report_interval;
   reported_workers_.clear();
+  if (now >= steal_sample_time_ && context_.options.measure_stolen_share) {
+    steal_sample_time_ = now + steal_sample_interval;
+    stolen_share_ = context_.options.measure_stolen_share();
+  }
   proto::ToReplica message;
   *message.mutable_stage_report() = stage_timers_.take_report();
   for (auto& [shard, feed] : context_.links.get_feeds()) {
@@ -102,6 +107,7 @@ void GatewayReporter::send_reports(bool is_leaving) {
     report.set_session_count(context_.exchange.count_sessions());
     report.set_cpu_share(static_cast<float>(
         std::ranges::max_element(reports_, {}, &WorkerReport::cpu_share)->cpu_share));
+    report.set_stolen_share(static_cast<float>(stolen_share_));
     write_delays(shard, report);
     if (shard == directory_shard) write_loads(report);
     proto::ToReplica message;

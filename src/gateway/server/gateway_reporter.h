@@ -29,6 +29,8 @@ class GatewayReporter {
   std::set<std::size_t> reported_workers_;                               // Since the latest send.
   StageTimers stage_timers_;
   Instant deadline_ = Instant::max();
+  Instant steal_sample_time_;
+  double stolen_share_ = 0;
   bool has_left_ = false;
 };
 

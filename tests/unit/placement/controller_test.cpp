@@ -129,9 +129,26 @@ TEST(PlacementTest, EvacuatedAreaStaysCompactAndReturnsWithinTheBudget) {
   EXPECT_EQ(city.run_for(1s), session_count);
   EXPECT_LE(city.count_mirrored_cells(), city.count_occupied_cells() * 11 / 10);
   city.gateways[4].delay = 2ms;
+  EXPECT_EQ(city.run_for(80s), 0U);
   for (int minute = 0; minute < 3; ++minute) EXPECT_LE(run_minute(city), 5) << "minute " << minute;
   EXPECT_GE(city.count_sessions()[4], session_count * 9 / 10);
   EXPECT_LE(city.count_mirrored_cells(), city.count_occupied_cells() * 11 / 10);
+}
+
+TEST(PlacementTest, GatewayWithFarMoreStealThanItsPeersGetsNoLoginsUntilThatEnds) {
+  ModelCity city(6, make_resting_cohorts(1'200));
+  for (ModelCity::Gateway& gateway : city.gateways) gateway.stolen_share = 0.1F;
+  city.gateways[1].stolen_share = 0.25F;
+  city.gateways[4].stolen_share = 0.4F;
+  city.run_for(10s);
+  city.log_in_players();
+  EXPECT_EQ(city.count_sessions()[4], 0U);
+  city.gateways[4].stolen_share = 0.25F;
+  EXPECT_EQ(city.run_for(2min), 0U);
+  EXPECT_GT(city.count_sessions()[1], 150U);
+  city.gateways[4].stolen_share = 0.1F;
+  city.run_for(1min);
+  EXPECT_GT(city.count_sessions()[4], 180U);
 }
 
 TEST(PlacementTest, NamesOnlyAGatewayThatIsSlowerThanItsPeers) {

@@ -158,6 +158,7 @@ void ModelCity::send_reports() {
         static_cast<float>(gateway.cpu_share_per_session * report.session_count()));
     report.set_min_delay_us((gateway.delay + gateway.delay_per_session * report.session_count()) /
                             1us);
+    report.set_stolen_share(gateway.stolen_share);
     report.set_max_delay_us(report.min_delay_us());
     for (const auto& [cell, load] : loads[index]) {
       report.add_cells(cell);

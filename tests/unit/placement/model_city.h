@@ -18,6 +18,7 @@ class ModelCity : private CityModel {
     bool is_running = true;
     bool reaches_leader = true;
     double cpu_share_per_session = 0;
+    float stolen_share = 0;
     Duration delay = 2ms;
     Duration delay_per_session{};
   };
