@@ -125,6 +125,7 @@ The [manual](../docs) describes the present.
 - [When a client switches gateways](gateway-switching.md)
 - [Leaving a slow or silent gateway](slow-gateways.md)
 - [Control loops of gateways and clients](gateway-control-loops.md)
+- [One placement controller](placement-controller.md)
 - [An attempt to break the redesigns of 0.5.0](redesign-review.md)
 - [The TypeScript client](typescript-client.md)
 - [The C interface and the installed SDK](c-interface.md)
