@@ -26,6 +26,7 @@ struct VoiceOptions {
   int duration_s = 20;
   double round_trip_ms = 0;
   double loss_percent = 0;
+  std::string congestion_control;
   std::string fault;
   std::uint32_t seed = 1;
   std::vector<int> server_cpus;  // Of the voice servers, in turn.

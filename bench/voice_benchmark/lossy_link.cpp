@@ -13,6 +13,7 @@
 #include <array>
 #include <cstring>
 #include <deque>
+#include <fstream>
 #include <random>
 #include <string>
 #include <system_error>
@@ -87,7 +88,14 @@ void reflect_packets(const std::stop_token& stop, int device, Duration delay,
 
 }  // namespace
 
-LossyLink::LossyLink(Duration round_trip, double loss_fraction)
-    : thread_(reflect_packets, create_device(), round_trip / 2, loss_fraction) {}
+LossyLink::LossyLink(Duration round_trip, double loss_fraction,
+                     const std::string& congestion_control)
+    : thread_(reflect_packets, create_device(), round_trip / 2, loss_fraction) {
+  if (congestion_control.empty()) return;
+  // The setting belongs to the new namespace.
+  std::ofstream setting("/proc/sys/net/ipv4/tcp_congestion_control");
+  if (!(setting << congestion_control << std::flush))
+    throw std::runtime_error("the kernel refuses the congestion control " + congestion_control);
+}
 
 }  // namespace nimbara::bench

@@ -1,6 +1,7 @@
 // A link that delays and drops IP packets, so that the kernel's own TCP recovers from the loss.
 #pragma once
 
+#include <string>
 #include <thread>
 
 #include "core/time.h"
@@ -15,7 +16,8 @@ class LossyLink {
   static constexpr auto remote_host = "10.63.0.2";
 
   // loss_fraction applies to each direction. Throws std::system_error without CAP_SYS_ADMIN.
-  LossyLink(Duration round_trip, double loss_fraction);
+  // An empty congestion_control keeps the machine's.
+  LossyLink(Duration round_trip, double loss_fraction, const std::string& congestion_control);
 
  private:
   std::jthread thread_;

@@ -32,6 +32,8 @@ int run_benchmark(int argument_count, char** arguments) {
       ->check(CLI::Range(0, 1'000));
   app.add_option("--loss", options.loss_percent, "Percent of packets, each way. Needs root")
       ->check(CLI::Range(0.0, 50.0));
+  app.add_option("--congestion-control", options.congestion_control, "Of TCP, such as cubic")
+      ->needs("--round-trip");
   app.add_option("--fault", options.fault, "After a third of the duration")
       ->check(
           CLI::IsMember({"kill-voice", "pause-voice", "kill-gateway", "kill-node", "kill-leader"}));

@@ -167,7 +167,8 @@ nlohmann::json check_frames(const std::deque<Player>& players, const std::deque<
 nlohmann::json run_nimbara_voice(const VoiceOptions& options) {
   std::optional<LossyLink> link;
   if (options.round_trip_ms > 0 || options.loss_percent > 0)
-    link.emplace(from_seconds(options.round_trip_ms / 1e3), options.loss_percent / 100);
+    link.emplace(from_seconds(options.round_trip_ms / 1e3), options.loss_percent / 100,
+                 options.congestion_control);
   const RunDirectory directory;
   create_city(directory.get_path() / "cluster", options, link.has_value());
   const auto get_process_options = [&](ProcessId id) {
