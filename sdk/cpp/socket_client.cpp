@@ -1,5 +1,7 @@
 #include "socket_client.h"
 
+#include <fmt/core.h>
+
 #include <utility>
 
 #include "net/address.h"
@@ -10,8 +12,8 @@ namespace {
 void check_websocket_addresses(const std::string& role, const std::vector<std::string>& addresses) {
   for (const std::string& address : addresses) {
     if (net::parse_address(address).is_websocket) continue;
-    throw std::runtime_error(role + " \"" + address +
-                             "\" is not ws://HOST:PORT or wss://HOST:PORT");
+    throw std::runtime_error(
+        fmt::format("{} \"{}\" is not ws://HOST:PORT or wss://HOST:PORT", role, address));
   }
 }
 

@@ -75,7 +75,7 @@ test("players hear each other across voice servers, as scripts and staff permit"
   await waitForFrame("Bob hears Ada through a server that he has learned of", () => listener.server !== pausedServer);
   process.kill(processId, "SIGKILL");
   const killedServer = await waitUntil("Bob is connected", () => listener.server);
-  process.kill(city.findProcess(killedServer), "SIGKILL");
+  process.kill(await waitUntil("that server runs", () => city.findProcess(killedServer)), "SIGKILL");
   await waitUntil("Bob has lost it", () => listener.server !== killedServer);
   await waitForFrame("Bob hears Ada after up has restarted a server");
 
