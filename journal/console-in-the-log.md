@@ -80,7 +80,7 @@ On a shared machine with a load average near 65 of 32 cores, so the times are up
 
 | Measurement | Result |
 |---|---|
-| Fault to the next confirmed order, in `tests/client_audit/consoles`, two runs | Deleted primary 9.0 and 9.3 s; with the leader 9.0 and 9.8 s; both consoles 9.2 and 10.9 s; paused 8.9 and 9.2 s |
+| Fault to the next confirmed order, in `tests/client_audit/consoles`, six runs | Deleted primary 8.6 to 9.3 s; with the leader 8.7 to 9.8 s; both consoles 9.1 to 10.9 s; paused 8.8 to 9.2 s |
 | Median time of an order, one at a time | 50 ms before and after: both extra commits fit in the step |
 | Orders per second with 24 in flight, three runs each | 343 to 416 in 0.6.0; 259 to 343 now. One token may send 200. |
 | The same while the replicator waited in SQLite's busy handler instead of at the mutex, with 200,000 rows | 104 to 119, against 139 to 342 |
