@@ -102,8 +102,16 @@ std::strong_ordering Election::compare_with_own_log(const wire::VoteRequest& req
 
 bool Election::is_preferred_over(const wire::Envelope& envelope) const {
   const std::strong_ordering log_order = compare_with_own_log(envelope.vote_request());
-  return std::is_lt(log_order) ||
-         (std::is_eq(log_order) && context_.options.address < envelope.sender_address());
+  if (std::is_neq(log_order)) return std::is_lt(log_order);
+  std::vector<std::string_view> addresses;
+  for (const Member& member : context_.log.get_membership()) addresses.push_back(member.address);
+  std::ranges::sort(addresses);
+  const std::size_t position =
+      context_.options.preferred_position % std::max<std::size_t>(addresses.size(), 1);
+  const auto get_rank = [&](std::string_view address) {
+    return std::pair(position > 0 && address < addresses[position], address);
+  };
+  return get_rank(context_.options.address) < get_rank(envelope.sender_address());
 }
 
 void Election::handle_vote_request(const wire::Envelope& envelope) {
@@ -130,7 +138,7 @@ void Election::handle_vote_request(const wire::Envelope& envelope) {
 }
 
 // Followers that see the same reset start their pre-votes together. In a term's first attempt they
-// concede to the newest log, then to the lowest address, so that the vote is not split. Later
+// concede to the newest log, then to the preferred address, so that the vote is not split. Later
 // attempts concede to nobody, because the preferred replica may be unable to win.
 bool Election::decide_pre_vote(const wire::Envelope& envelope) {
   const std::string& address = envelope.sender_address();

@@ -55,7 +55,8 @@ class Election {
   // Returns whether a won vote is confirmed or needs no confirmation. Otherwise requests that.
   [[nodiscard]] bool confirm_votes();
   [[nodiscard]] std::strong_ordering compare_with_own_log(const wire::VoteRequest& request) const;
-  // Compares with the sender of a vote request: the newer log wins, then the lower address.
+  // Compares with the sender of a vote request: the newer log wins, then the earlier address from
+  // Options::preferred_position on.
   [[nodiscard]] bool is_preferred_over(const wire::Envelope& envelope) const;
   [[nodiscard]] bool decide_pre_vote(const wire::Envelope& envelope);
   void send_requests();

@@ -85,6 +85,9 @@ struct Options {
   std::uint64_t seed = 0;  // Must differ at each start: the incarnation is drawn from it.
   // Seconds since 1970, which bound the term of a forced recovery from below. It may be empty.
   std::function<std::uint64_t()> get_wall_time_s;
+  // Equal candidates concede to the member at this position in the order of addresses, modulo their
+  // count, and then to its successors. It is the same on all members.
+  std::size_t preferred_position = 0;
 
   Duration heartbeat_interval = 50ms;
   // The timeout is this minimum plus a multiple of the round trip, times a random 1 to 1.4.

@@ -23,8 +23,10 @@ constexpr Duration max_reported_sync_lag = 10s;
 constexpr Duration shutdown_timeout = 1s;
 
 raft::Options make_raft_options(Environment& environment, const ReplicaOptions& options,
-                                const storage::Identity& identity) {
+                                const storage::Identity& identity, ShardId shard) {
   raft::Options result = options.raft;
+  // Shards that share their machines thus start with their leaders on different ones.
+  result.preferred_position = to_number(shard);
   result.id = raft::ReplicaId{identity.replica_id};
   result.address = options.address;
   result.seed_addresses = options.join_addresses;
@@ -70,14 +72,14 @@ class ReplicaProcess::Implementation final : public RecordLog {
  public:
   Implementation(Environment& environment, ReplicaOptions options,
                  std::unique_ptr<storage::DirectoryLock> lock,
-                 const storage::DataDirectory& directory, RecoveredReplica replica)
+                 const storage::DataDirectory& directory, RecoveredReplica replica, ShardId shard)
       : environment_(environment),
         options_(std::move(options)),
         lock_(std::move(lock)),
         identity_(replica.identity),
         authority_(std::move(replica.authority)),
-        node_(make_raft_options(environment, options_, identity_), std::move(replica.raft_state),
-              environment.get_time()),
+        node_(make_raft_options(environment, options_, identity_, shard),
+              std::move(replica.raft_state), environment.get_time()),
         committer_(environment, node_, directory, std::move(replica.writer)),
         checkpointer_(environment, node_, authority_, directory, identity_.replica_id,
                       make_schedule(options_, node_.get_membership(),
@@ -346,8 +348,9 @@ ReplicaProcess::ReplicaProcess(Environment& environment, storage::FileSystem& fi
   const storage::DataDirectory directory(file_system, options.storage);
   auto lock = directory.acquire_lock();
   RecoveredReplica replica = open_replica(environment, directory, options);
+  const ShardId shard = find_shard(replica);
   implementation_ = std::make_unique<Implementation>(
-      environment, std::move(options), std::move(lock), directory, std::move(replica));
+      environment, std::move(options), std::move(lock), directory, std::move(replica), shard);
 }
 
 ReplicaProcess::~ReplicaProcess() = default;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/codec/varint.h"
+
 namespace nimbara {
 namespace {
 
@@ -27,7 +29,37 @@ void check_own_address(const RecoveredReplica& replica, const ReplicaOptions& op
   }
 }
 
+// Returns the field `number` of a serialized message if only varints precede it, and otherwise "".
+std::string_view find_first_bytes_field(std::string_view message, std::uint64_t number) {
+  constexpr unsigned type_bit_count = 3;
+  constexpr std::uint64_t bytes_type = 2;
+  VarintReader reader(message);
+  while (reader.get_remaining_byte_count() > 0 && !reader.has_failed()) {
+    const std::uint64_t tag = reader.read_varint();
+    const std::uint64_t value = reader.read_varint();
+    if (tag == (number << type_bit_count | bytes_type)) return reader.read_bytes(value);
+    if (tag % (1U << type_bit_count) != 0) break;
+  }
+  return {};
+}
+
 }  // namespace
+
+// Until its first checkpoint, a shard has its definition only in the first record, whose objects
+// take too long to parse.
+ShardId find_shard(const RecoveredReplica& replica) {
+  if (const auto& definition = replica.authority.get_metadata().definition)
+    return ShardId{definition->shard()};
+  proto::WorldDefinition definition;
+  if (replica.raft_state.entries.empty()) return {};
+  const std::string_view bytes =
+      find_first_bytes_field(find_first_bytes_field(*replica.raft_state.entries.front().payload,
+                                                    proto::Record::kCreateWorldFieldNumber),
+                             proto::CreateWorld::kDefinitionFieldNumber);
+  return definition.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))
+             ? ShardId{definition.shard()}
+             : ShardId{};
+}
 
 void validate_replica_options(const ReplicaOptions& options) {
   if (options.storage.data_directory.empty()) {

@@ -15,4 +15,7 @@ void validate_replica_options(const ReplicaOptions& options);
                                             const storage::DataDirectory& directory,
                                             const ReplicaOptions& options);
 
+// Returns the replica's shard, or shard 0 if its files don't tell.
+[[nodiscard]] ShardId find_shard(const RecoveredReplica& replica);
+
 }  // namespace nimbara

@@ -96,6 +96,14 @@ TEST(RaftElectionTest, TransfersLeadershipWithin50Ms) {
 }
 
 // With 5 voters two pre-votes can both succeed. The filter forces that, and the split after it.
+TEST(RaftElectionTest, ElectsTheMemberAtThePreferredPositionFirst) {
+  for (const int position : {0, 1, 2, 4}) {
+    Cluster cluster({.node = {.preferred_position = static_cast<std::size_t>(position)}});
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.find_leader() >= 0; }));
+    EXPECT_EQ(cluster.find_leader(), position % 3);
+  }
+}
+
 TEST(RaftElectionTest, RetriesEarlyAfterSplitVote) {
   Scenario scenario({.voter_count = 5});
   const Term term = scenario.get_status(0).term;

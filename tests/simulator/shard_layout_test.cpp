@@ -1,4 +1,4 @@
-// A city whose shard 0 has no district.
+// The layout of a city with many shards.
 #include "operations/launcher/world_division.h"
 #include "protocol/codec/directory_area.h"
 #include "tests/simulator/scripted_city.h"
@@ -6,7 +6,7 @@
 namespace nimbara {
 namespace {
 
-TEST(DirectoryShardTest, ItsOutageDelaysNoPlayer) {
+TEST(ShardLayoutTest, OutageOfShardZeroWithoutADistrictDelaysNoPlayer) {
   constexpr std::size_t shard_count = min_shard_count_without_directory_district;
   WorldBuilder builder(4'000);
   // The first is at the corner of the bounds that is nearest to the area of shard 0.
@@ -45,6 +45,15 @@ TEST(DirectoryShardTest, ItsOutageDelaysNoPlayer) {
     if (replica.shard == directory_shard) replica.host->resume();
   }
   city.expect_no_violations();
+}
+
+TEST(ShardLayoutTest, ShardsElectTheirFirstLeadersAtDifferentPositions) {
+  proto::CreateWorld world = make_uniform_world().get_world();
+  define_districts(*world.mutable_definition(), /*shard_count=*/3);
+  assign_first_shards(world);
+  ScriptedCity city(/*seed=*/1, world, {}, CityOptions{.are_nodes_pinned = true});
+  for (const std::uint32_t shard : {0, 1, 2})
+    EXPECT_EQ(city.find_leader(ShardId{shard}), &city.replicas[3 * shard + shard]);
 }
 
 }  // namespace
