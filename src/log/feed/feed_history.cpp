@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "objects/data_prefetch.h"
-
 namespace nimbara::shard {
 namespace {
 
@@ -26,12 +24,6 @@ void FeedHistory::append_entry(std::shared_ptr<const FeedEntry> entry) {
     start_index_ = oldest.get_index();
     start_world_time_us_ = oldest.header.world_time_us();
     byte_count_ -= oldest.byte_count;
-    // The last owner's destructor decrements a reference count for each change.
-    if (elements_.front().entry.use_count() == 1) {
-      for (const FeedEntry::Change& change : oldest.changes) {
-        if (change.object) prefetch_data_copy(*change.object);
-      }
-    }
     elements_.pop_front();
   }
 }
