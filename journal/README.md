@@ -52,6 +52,7 @@ The [manual](../docs) describes the present.
 - [A feed from followers](hedged-feed.md)
 - [Taking the input relay and the feed off the apply thread](replica-stages.md)
 - [The apply thread with 10,000 players](leader-at-full-size.md)
+- [What remains on the apply thread, and why four shards were slower](apply-per-change.md)
 - [A leader commits first, and logins are sent once](commit-first.md)
 - [Why snapshots saturated the feed](feed-overload.md)
 - [Dormant objects](dormant-objects.md)
