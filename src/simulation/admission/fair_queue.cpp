@@ -45,7 +45,7 @@ std::optional<ObjectId> FairQueue::take_next_player() {
   return std::nullopt;
 }
 
-void FairQueue::record_run(ObjectId player, std::size_t type_hash, Duration duration,
+void FairQueue::record_run(ObjectId player, std::size_t type_hash, Duration duration, Duration cost,
                            bool has_result) {
   spent_time_ += duration;
   Account& account = start_action(player);
@@ -56,8 +56,8 @@ void FairQueue::record_run(ObjectId player, std::size_t type_hash, Duration dura
   // A run ahead of its finish time must not cancel the debts of the queued players.
   if (has_turn ? !turn_.is_by_ticket : is_empty())
     virtual_time_ = std::max(virtual_time_, account.start_time);
-  account.finish_time += duration;
-  account.cost += duration;
+  account.finish_time += cost;
+  account.cost += cost;
   if (type_costs_.size() == max_type_count) type_costs_ = {};
   Duration& type_cost = type_costs_[type_hash];
   type_cost = has_result ? account.cost : std::max(type_cost, account.cost);

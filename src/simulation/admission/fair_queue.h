@@ -28,8 +28,10 @@ class FairQueue {
   void add_player(ObjectId player, std::size_t type_hash);
   // Returns the player whose turn it is, unless the budget is spent.
   [[nodiscard]] std::optional<ObjectId> take_next_player();
-  // Call it after each run of an action, with or without a turn.
-  void record_run(ObjectId player, std::size_t type_hash, Duration duration, bool has_result);
+  // Call it after each run of an action, with or without a turn. `duration` counts against the
+  // budget, and `cost` against the player.
+  void record_run(ObjectId player, std::size_t type_hash, Duration duration, Duration cost,
+                  bool has_result);
   // The player's next action inherits the position of the one that was shed.
   void record_shed_action(ObjectId player);
   // For other work that the player has caused. Does nothing unless it has acted on this node.

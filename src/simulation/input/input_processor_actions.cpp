@@ -8,6 +8,7 @@
 #include "game/transaction/objects.h"
 #include "game/transaction/reachable_position.h"
 #include "protocol/codec/conversions.h"
+#include "simulation/admission/run_timer.h"
 #include "simulation/clock/step_scheduler.h"
 #include "simulation/feed/ghost_feed.h"
 #include "simulation/input/input_processor.h"
@@ -261,14 +262,15 @@ void InputProcessor::run_actions(ObjectId id, Controller& controller,
     const bool is_overdue =
         is_due && (waits_.contains(id) || scripts_.get_actions().has_waiting_action(id) ||
                    controller.actions.begin()->second.return_count() > 0);
-    const Instant start_time = context_.environment.get_time();
+    const RunTimer timer(context_.environment, !is_shed && !context_.fair_queue.is_empty());
     const bool is_executed = execute_action(id, action, parsed, is_scripted);
-    const Duration duration = context_.environment.get_time() - start_time;
+    const auto [duration, cost] = timer.measure_run();
     if (is_shed) {
       context_.fair_queue.record_shed_action(id);
       context_.overload.record_shed_action(duration);
     } else if (is_executed || !is_blocked) {
-      context_.fair_queue.record_run(id, hash_action_type(parsed.action), duration, is_executed);
+      context_.fair_queue.record_run(id, hash_action_type(parsed.action), duration, cost,
+                                     is_executed);
       context_.overload.record_run(duration);
     }
     if (!is_executed) {

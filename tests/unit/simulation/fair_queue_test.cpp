@@ -5,6 +5,8 @@
 #include <map>
 
 #include "simulation/admission/overload_detector.h"
+#include "simulation/admission/run_timer.h"
+#include "simulator/simulated_cluster.h"
 
 namespace nimbara::simulation {
 namespace {
@@ -21,7 +23,8 @@ class FairQueueTest : public testing::Test {
   ObjectId run_turn() {
     queue_.start_poll();
     const ObjectId player = queue_.take_next_player().value();
-    queue_.record_run(player, to_number(player), costs_.at(player), /*has_result=*/true);
+    queue_.record_run(player, to_number(player), costs_.at(player), costs_.at(player),
+                      /*has_result=*/true);
     if (const Duration cost = message_costs_[player]; cost != Duration{})
       queue_.charge_player(player, cost);
     queue_.add_player(player, to_number(player));
@@ -54,7 +57,7 @@ TEST_F(FairQueueTest, MessagesAreChargedToTheirSender) {
   EXPECT_NEAR(counts.at(2), 300, 2);
 }
 
-// As after a preemption. By its virtual time alone, it would wait for 5,000 rounds.
+// By its virtual time alone, it would wait for 5,000 rounds.
 TEST_F(FairQueueTest, PlayerWithALargeDebtWaitsForAFewRounds) {
   for (std::uint64_t id = 1; id <= 100; ++id) add_player(id, 100us);
   std::ignore = count_turns(1'000);
@@ -68,6 +71,17 @@ TEST_F(FairQueueTest, TurnsEndWithTheBudgetOfAPoll) {
   EXPECT_EQ(queue_.take_next_player(), std::nullopt);
   queue_.remove_player(ObjectId{1});
   EXPECT_TRUE(queue_.is_empty());
+}
+
+TEST(RunTimerTest, CostExcludesWaitsForACpu) {
+  SimulatedCluster cluster(/*seed=*/1);
+  SimulatedHost& host = cluster.add_host("node:1", Role::simulation);
+  host.cpu_share = 0.25;
+  const RunTimer timer(host, /*is_contended=*/true);
+  host.consume_cpu(2ms);
+  const auto [duration, cost] = timer.measure_run();
+  EXPECT_EQ(duration, 8ms);
+  EXPECT_EQ(cost, 2ms);
 }
 
 class OverloadDetectorTest : public testing::Test {
