@@ -51,7 +51,7 @@ constexpr const char* instance_script_source = R"(
     nimbara.create_object("prop", {position = actor, name = "portal"}).destination = locate(instance)
   end)
   define_action("delete_registry", function() nimbara.delete_object(nimbara.find_by_key("nimbara:instances")) end)
-  define_action("expect_entries", function(actor, count) assert(actor.fields.hall_entry_count == count) end)
+  define_action("expect_entries", function(actor, count) assert(actor.fields.hall_entry_count == count, actor.fields.hall_entry_count .. " entries") end)
   nimbara.on_zone_enter("hall", function(player) player.fields.hall_entry_count = player.fields.hall_entry_count + 1 end)
   nimbara.on_eviction("flat", function(object)
     if object.name == "rescued" then nimbara.teleport(object, {x = 7, y = 7}) end
@@ -151,9 +151,9 @@ TEST_P(InstanceTest, ConcurrentCreationsGetConsecutiveIdsThatAreNeverReused) {
   InstanceRun run(1, GetParam());
   EXPECT_EQ(run.run_action(0, "create_and_refuse"), proto::RESULT_REFUSED);
   EXPECT_EQ(run.run_action(0, "move", {first_copy, run.get_id(0)}), proto::RESULT_OUT_OF_RANGE);
-  std::vector<std::pair<std::size_t, std::uint64_t>> sequences;
-  for (std::size_t index = 0; index < 12; ++index)
-    sequences.emplace_back(index % 4, run.send_action(index % 4, "create", {2}));
+  std::vector<std::pair<std::size_t, std::uint64_t>> sequences(12);
+  for (std::size_t index = 0; index < sequences.size(); ++index)
+    sequences[index] = {index % 4, run.send_action(index % 4, "create", {2})};
   for (const auto& [player, sequence] : sequences)
     EXPECT_EQ(run.city.wait_for_result(run.city.players[player], sequence), proto::RESULT_OK);
   for (std::int64_t offset = 0; offset < 24; ++offset)

@@ -30,13 +30,17 @@ void EvictionSource::start_step(Slot /*slot*/) {
   }
 }
 
+bool EvictionSource::is_evictable(ObjectId id) const {
+  const auto occupant = occupants_.find(id);
+  return occupant != occupants_.end() && occupant->second.is_evictable;
+}
+
 Progress EvictionSource::run_next_handler(const RootScriptState& state) {
-  const auto occupant = occupants_.find(state.id);
-  if (occupant == occupants_.end() || !occupant->second.is_evictable) return Progress::idle;
+  if (!is_evictable(state.id)) return Progress::idle;
   const Object& root = writer_.get_store().get(state.id);
   const RetryKey key{RetryKey::Type::eviction};
   // An earlier handler may have moved the root since its refresh_root.
-  if (root.pose.instance != occupant->second.instance ||
+  if (root.pose.instance != occupants_.at(state.id).instance ||
       writer_.get_store().get_anchor(root).id != root.id || retries_.is_delayed(root.id, key)) {
     return Progress::idle;
   }

@@ -13,6 +13,8 @@ class EvictionSource final : public HandlerSource {
   void refresh_root(const Object& root, const RootScriptState& state) override;
   void release_root(ObjectId id) override { occupants_.erase(id); }
   void start_step(Slot slot) override;
+  // Returns whether the root was in a deleted instance at its latest refresh_root or step.
+  [[nodiscard]] bool is_evictable(ObjectId id) const;
   // It also works in a world whose scripts have been removed.
   [[nodiscard]] Progress run_next_handler(const RootScriptState& state) override;
 

@@ -73,6 +73,12 @@ bool ScriptSystem::has_work(ObjectId id) const {
 
 void ScriptSystem::prepare_login(ObjectId character) {
   jobs_.end_maintenance(character);
+  // Otherwise the login would enter the zones of a deleted instance.
+  if (const Object& root = writer_.get_store().get(character); evictions_.is_evictable(character) &&
+                                                               !writer_.is_locked(root) &&
+                                                               !context_.scripts.is_unavailable()) {
+    std::ignore = evictions_.run_next_handler(parse_state(root));
+  }
   const Instant start_time = context_.environment.get_time();
   fields_.update_with_contents(character, start_time + jobs_.get_remaining_burst_time());
   jobs_.record_spent_time(start_time);
