@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <string>
 
 #include "http/curl_library.h"
 #include "net/system_authorities.h"
@@ -10,6 +11,19 @@ namespace nimbara {
 
 template <typename Handle>
 using CurlPointer = std::unique_ptr<Handle, void (*)(Handle*)>;
+
+struct BoundedBuffer {
+  std::size_t max_byte_count = 0;
+  std::string bytes;
+};
+
+// A write or header callback, whose `output` is a BoundedBuffer.
+inline std::size_t append_bounded(char* bytes, std::size_t /*size*/, std::size_t count, void* output) {
+  auto& buffer = *static_cast<BoundedBuffer*>(output);
+  if (buffer.bytes.size() + count > buffer.max_byte_count) return 0;
+  buffer.bytes.append(bytes, count);
+  return count;
+}
 
 // The handle trusts only `authority_file`, or the system's authorities if that is empty.
 [[nodiscard]] inline CurlPointer<CURL> make_curl_handle(std::filesystem::path authority_file) {

@@ -8,7 +8,6 @@
 #include <cstdlib>
 
 #include "http/curl_handle.h"
-#include "net/address.h"
 #include "operations/login/login_error.h"
 
 namespace nimbara::login {
@@ -20,18 +19,6 @@ constexpr int max_json_depth = 32;
 // A page of 1,000 Discord members has about 6,000. The parser's time is quadratic in this count.
 constexpr int max_json_container_count = 20'000;
 constexpr double max_retry_delay_s = 3'600;
-
-struct BoundedBuffer {
-  std::size_t max_byte_count = 0;
-  std::string bytes;
-};
-
-std::size_t append_bounded(char* bytes, std::size_t /*size*/, std::size_t count, void* output) {
-  auto& buffer = *static_cast<BoundedBuffer*>(output);
-  if (buffer.bytes.size() + count > buffer.max_byte_count) return 0;
-  buffer.bytes.append(bytes, count);
-  return count;
-}
 
 std::map<std::string, std::string> parse_headers(std::string_view text) {
   std::map<std::string, std::string> headers;
@@ -45,50 +32,7 @@ std::map<std::string, std::string> parse_headers(std::string_view text) {
   return headers;
 }
 
-std::string get_url_part(CURLU* url, CURLUPart part) {
-  char* text = nullptr;
-  if (load_curl().url_get(url, part, &text, 0) != CURLUE_OK) return {};
-  std::string result = text;
-  load_curl().free(text);
-  return result;
-}
-
 }  // namespace
-
-std::optional<UrlParts> parse_url(const std::string& url) try {
-  const bool is_https = url.starts_with("https://");
-  const CurlPointer<CURLU> parsed(load_curl().url(), load_curl().url_cleanup);
-  if ((!is_https && !url.starts_with("http://")) || !std::ranges::all_of(url, is_visible_ascii) ||
-      load_curl().url_set(parsed.get(), CURLUPART_URL, url.c_str(), 0) != CURLUE_OK) {
-    return std::nullopt;
-  }
-  const net::Address host = net::parse_address(get_url_part(parsed.get(), CURLUPART_HOST) + ":80");
-  return UrlParts{is_https || net::is_loopback(host), get_url_part(parsed.get(), CURLUPART_PATH)};
-} catch (const std::runtime_error&) {
-  return std::nullopt;
-}
-
-std::string encode_url_component(std::string_view text) {
-  std::string encoded;
-  for (const char character : text) {
-    const auto byte = static_cast<unsigned char>(character);
-    const bool is_unreserved =
-        std::isalnum(byte) != 0 || std::string_view("-._~").find(character) != std::string::npos;
-    encoded += is_unreserved ? std::string(1, character) : fmt::format("%{:02X}", byte);
-  }
-  return encoded;
-}
-
-std::string encode_form(const FormFields& fields) {
-  std::string text;
-  for (const auto& [name, value] : fields)
-    text += fmt::format("{}{}={}", text.empty() ? "" : "&", name, encode_url_component(value));
-  return text;
-}
-
-std::string append_query(const std::string& url, const FormFields& fields) {
-  return url + (url.find('?') == std::string::npos ? '?' : '&') + encode_form(fields);
-}
 
 nlohmann::json parse_bounded_json(std::string_view text) try {
   using Event = nlohmann::json::parse_event_t;

@@ -1,4 +1,4 @@
-// URLs, and requests to a provider whose responses have a bounded size and duration.
+// Requests to a provider whose responses have a bounded size and duration.
 #pragma once
 
 #include <map>
@@ -8,25 +8,9 @@
 #include <vector>
 
 #include "core/time.h"
+#include "http/url.h"
 
 namespace nimbara::login {
-
-using FormFields = std::vector<std::pair<std::string, std::string>>;
-
-[[nodiscard]] inline bool is_visible_ascii(char character) {
-  return character > ' ' && character <= '~';
-}
-
-struct UrlParts {
-  bool is_secure = false;  // It is https://, or its host is on loopback.
-  std::string path;
-};
-
-// Returns no value unless `url` is an http:// or https:// URL of visible ASCII.
-[[nodiscard]] std::optional<UrlParts> parse_url(const std::string& url);
-[[nodiscard]] std::string encode_url_component(std::string_view text);
-[[nodiscard]] std::string encode_form(const FormFields& fields);
-[[nodiscard]] std::string append_query(const std::string& url, const FormFields& fields);
 
 // Returns a discarded value for malformed JSON, and for JSON that nests or branches without bound.
 [[nodiscard]] nlohmann::json parse_bounded_json(std::string_view text);

@@ -5,6 +5,7 @@
 #include <jwt/base64.hpp>
 
 #include "auth/base64url.h"
+#include "auth/cipher.h"
 #include "operations/login/login_error.h"
 #include "operations/login/sealer.h"
 

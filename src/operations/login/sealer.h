@@ -5,11 +5,10 @@
 #include <optional>
 #include <string>
 
+#include "auth/cipher.h"
 #include "core/time.h"
 
 namespace nimbara::login {
-
-[[nodiscard]] std::string compute_sha256(std::string_view bytes);
 
 // Thread-safe. A sealed text is the Base64url of a nonce, an AES-256-GCM ciphertext and its tag.
 class Sealer {

@@ -3,8 +3,6 @@
 #include <fmt/core.h>
 #include <toml++/toml.h>
 
-#include <CLI/Error.hpp>
-#include <CLI/Validators.hpp>
 #include <algorithm>
 
 #include "core/toml_document.h"
@@ -12,6 +10,7 @@
 #include "net/secret_text.h"
 #include "operations/history/database/queries.h"
 #include "operations/history/database/time_text.h"
+#include "operations/history/service/configuration_values.h"
 #include "operations/history/service/webhook_client.h"
 
 namespace nimbara::history {
@@ -22,12 +21,6 @@ namespace fs = std::filesystem;
 constexpr std::size_t max_webhook_count = 32;
 constexpr std::size_t min_secret_byte_count = 16;
 
-std::string read_string(const toml::node& node) {
-  const auto text = node.value_exact<std::string>();
-  if (!text || text->empty()) throw std::invalid_argument("expected a string that is not empty");
-  return *text;
-}
-
 std::vector<std::string> read_names(const toml::node& node) {
   const toml::array* array = node.as_array();
   if (array == nullptr || array->empty() || array->size() > max_feed_name_count) {
@@ -37,17 +30,6 @@ std::vector<std::string> read_names(const toml::node& node) {
   std::vector<std::string> names;
   for (const toml::node& element : *array) names.push_back(read_string(element));
   return names;
-}
-
-// Sizes are written as on the command line.
-std::int64_t read_size(const toml::node& node) {
-  std::string text = read_string(node);
-  try {
-    std::ignore = CLI::AsSizeValue(/*kb_is_1000=*/true)(text);
-  } catch (const CLI::ValidationError&) {
-    throw std::invalid_argument("expected a size like \"500MB\" or \"2GiB\"");
-  }
-  return std::min<std::uint64_t>(std::stoull(text), std::numeric_limits<std::int64_t>::max());
 }
 
 std::string read_secret(const fs::path& file) {
@@ -64,23 +46,6 @@ WebhookFormat read_format(const toml::node& node) {
   if (name == "json") return WebhookFormat::json;
   if (name == "discord") return WebhookFormat::discord;
   throw std::invalid_argument(R"(expected "json" or "discord")");
-}
-
-// `read_field` returns false for an unknown key. Its errors get the line and the key.
-void read_table(const toml::node& node, std::string_view name,
-                const std::function<bool(std::string_view, const toml::node&)>& read_field) {
-  if (!node.is_table()) {
-    throw std::runtime_error(
-        fmt::format("line {}: {} must be a table", node.source().begin.line, name));
-  }
-  for (const auto& [key, value] : *node.as_table()) {
-    try {
-      if (!read_field(key, value)) throw std::invalid_argument("unknown key");
-    } catch (const std::exception& error) {
-      throw std::runtime_error(fmt::format("line {}: {}.{}: {}", value.source().begin.line, name,
-                                           key.str(), error.what()));
-    }
-  }
 }
 
 void read_history_table(const toml::node& node, Configuration& configuration) {
