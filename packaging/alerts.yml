@@ -55,3 +55,9 @@ groups:
       - alert: NimbaraWebhookFailing
         expr: nimbara_webhook_failing == 1
         for: 10m
+      - alert: NimbaraBackupOutdated
+        expr: max(nimbara_log_backup_age_seconds) > 300
+        for: 1m
+      - alert: NimbaraBackupFailing
+        expr: max(nimbara_log_backup_failing) == 1
+        for: 10m

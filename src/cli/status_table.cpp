@@ -7,6 +7,7 @@
 
 #include "cli/text_table.h"
 #include "core/geometry.h"
+#include "protocol/codec/backup_status.h"
 #include "protocol/codec/replica_state.h"
 #include "protocol/codec/slow_machine.h"
 #include "protocol/codec/stage_timers.h"
@@ -192,16 +193,22 @@ std::string format_outbox(const proto::Status& status) {
                      status.outbox_entry_count(), status.outbox_wait_ms());
 }
 
+std::string format_backup(const proto::Status& status) {
+  if (!status.has_backup()) return "";
+  return fmt::format("Backup: {}\n", make_printable(describe_backup(status.backup())));
+}
+
 }  // namespace
 
 std::string format_status_table(const proto::Status& status) {
   return fmt::format("Term {}, applied index {}, {} objects, rules version {}\n", status.term(),
                      status.applied_index(), status.object_count(),
                      std::max(1U, status.rules_version())) +
-         format_recovery_fence(status) + format_slow_machines(status) + format_quarantine(status) +
-         format_pending_indexes(status) + format_outbox(status) + format_messages(status) +
-         format_replicas(status) + format_nodes(status) + format_partitions(status) +
-         format_voice_servers(status) + format_stages(status) + format_events(status);
+         format_backup(status) + format_recovery_fence(status) + format_slow_machines(status) +
+         format_quarantine(status) + format_pending_indexes(status) + format_outbox(status) +
+         format_messages(status) + format_replicas(status) + format_nodes(status) +
+         format_partitions(status) + format_voice_servers(status) + format_stages(status) +
+         format_events(status);
 }
 
 }  // namespace nimbara::cli

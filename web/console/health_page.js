@@ -1,4 +1,4 @@
-// The health of the shards, replicas, nodes, gateways, history and webhooks.
+// The health of the shards, replicas, nodes, gateways, history, webhooks and backup.
 
 import { fetchStatus, pollServer } from "./api.js";
 import { bindContent, createBadge, createCard, createElement, createTable, setChildren } from "./dom.js";
@@ -66,10 +66,11 @@ export async function updateHealthIndicator() {
 }
 
 export function showHealthPage(main, _values, signal) {
-  const [problems, buttons, nodes, replicas, gateways, history] = Array.from({ length: 6 }, () => createElement("div"));
+  const [problems, buttons, nodes, replicas, gateways, history, backup] = Array.from({ length: 7 }, () => createElement("div"));
   const cards = [
     createCard("Simulation nodes", nodes),
     createElement("div.columns", createCard("Log replicas", replicas), createCard("Gateways", gateways), createCard("History and webhooks", history)),
+    createCard("Backup", backup),
   ];
   setChildren(main, createElement("div.page", createElement("div.heading", createElement("h1", "Health"), problems, buttons), cards));
   const showButtons = bindContent(buttons, createProblemButtons);
@@ -79,6 +80,7 @@ export function showHealthPage(main, _values, signal) {
   const showReplicas = bindContent(replicas, createReplicaTable);
   const showGateways = bindContent(gateways, createGatewayTable);
   const showHistory = bindContent(history, createHistoryTables);
+  const showBackup = bindContent(backup, (text) => createElement("p", text));
   pollServer(signal, 2000, async () => {
     const status = await updateHealthIndicator();
     showProblems(status.problems);
@@ -89,5 +91,6 @@ export function showHealthPage(main, _values, signal) {
     showNodes(status.shards);
     showReplicas(status.shards);
     showHistory({ ...status.history, ...status.console });
+    showBackup(status.shards[0]?.backup?.description ?? "unknown, because shard 0 has no leader");
   });
 }

@@ -67,6 +67,16 @@ void add_slow_machines(const proto::Status& status, HealthReport& report) {
   }
 }
 
+void add_backup(const proto::BackupStatus& backup, HealthReport& report) {
+  report.add_metric("log_backup_age_seconds",
+                    "Age of the backup in its bucket, or without one in its directory",
+                    static_cast<double>(backup.age_ms()) / 1e3);
+  report.add_metric("log_backup_has_bucket", "1 if the backup has a bucket",
+                    backup.report().has_bucket());
+  report.add_metric("log_backup_failing", "1 while the backup reports an error",
+                    !backup.report().error().empty());
+}
+
 }  // namespace
 
 HealthReport make_health_report(const proto::Status& status) {
@@ -86,6 +96,7 @@ HealthReport make_health_report(const proto::Status& status) {
   report.add_metric("log_outbox_entries", "Groups and messages on their way to other shards",
                     status.outbox_entry_count());
   add_slow_machines(status, report);
+  if (status.has_backup()) add_backup(status.backup(), report);
   if (status.is_leader()) {
     report.add_metric("log_outbox_wait_seconds",
                       "Longest current wait for another shard to save an outbox entry",

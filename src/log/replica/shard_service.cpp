@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "log/control/administration.h"
+#include "log/control/backup_reports.h"
 #include "log/control/event_history.h"
 #include "log/control/replica_health.h"
 #include "log/control/shard_status.h"
@@ -235,8 +236,11 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
   }
 
   void handle_status_request(const Request& request) override {
+    const proto::StatusRequest& query = request.message.status_request();
+    if (query.has_backup_report())
+      backups_.add_report(query.backup_report(), environment_.get_time());
     proto::FromReplica reply;
-    *reply.mutable_status() = describe_status(request.message.status_request());
+    *reply.mutable_status() = describe_status(query);
     peers_.send(request.connection, reply);
   }
 
@@ -324,6 +328,7 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
 
   // Ends all attachments and subscriptions. Peers renew theirs when is_leader becomes true again.
   void restart_leader_service() {
+    backups_.start_leadership(environment_.get_time());
     if (leader_) {
       prober_.cancel_round();
       leader_->end_leadership();
@@ -439,6 +444,11 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
       leader_->get_roster().describe_servers(status);
       leader_->get_districts().get_index_filler().describe_pending_indexes(status);
       if (request.includes_handler_profiles()) leader_->get_profiles().describe_nodes(status);
+      if (const auto& definition = authority_.get_metadata().definition;
+          definition && definition->shard() == 0) {
+        *status.mutable_backup() =
+            backups_.describe_best_backup(environment_.get_time(), environment_.get_wall_time());
+      }
     }
     events_.describe_events(LogIndex{request.after_event_index()}, status);
     return status;
@@ -457,6 +467,7 @@ class ShardService::Implementation final : private shard::ReplicaHandlers {
   shard::ConnectionChurnDetector churn_;
   shard::LeaderClock clock_;
   shard::EventHistory events_;
+  shard::BackupReports backups_;
   shard::RecentEvents recent_events_;
   shard::CharacterTrails trails_{authority_};
   shard::StageSupervisor stages_{environment_,

@@ -12,6 +12,7 @@
 #include "operations/console/operation_gaps.h"
 #include "operations/history/database/time_text.h"
 #include "operations/history/follower/city_state.h"
+#include "protocol/codec/backup_status.h"
 #include "protocol/codec/replica_state.h"
 
 namespace nimbara::console {
@@ -62,6 +63,10 @@ json describe_shard(std::size_t shard, const std::optional<proto::Status>& statu
   description.update({{"term", status->term()},
                       {"applied_index", status->applied_index()},
                       {"object_count", status->object_count()}});
+  if (status->has_backup()) {
+    description["backup"] = {{"age_s", status->backup().age_ms() / 1'000},
+                             {"description", describe_backup(status->backup())}};
+  }
   for (const proto::ReplicaStatus& replica : status->replicas()) {
     const std::string state = describe_replica(replica, *status);
     description["replicas"].push_back({{"address", replica.address()}, {"state", state}});

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "protocol/codec/backup_status.h"
 #include "protocol/codec/slow_machine.h"
 
 namespace nimbara::console {
@@ -42,6 +43,8 @@ std::vector<std::string> list_leader_problems(std::size_t shard, const proto::St
   for (const proto::SlowMachine& machine : status.slow_machines()) {
     problems.push_back(describe_slow_machine(machine));
   }
+  if (has_backup_problem(status.backup()))
+    problems.push_back("backup: " + describe_backup(status.backup()));
   return problems;
 }
 

@@ -44,3 +44,20 @@ tests:
         exp_alerts:
           - exp_labels: { instance: expired }
           - exp_labels: { instance: in_6_days }
+  - interval: 10m
+    input_series:
+      # The bucket fails for 20 minutes, and the leader changes meanwhile.
+      - series: nimbara_log_backup_age_seconds{instance="first_leader"}
+        values: 5 600 stale
+      - series: nimbara_log_backup_age_seconds{instance="second_leader"}
+        values: _ _ 1200 5
+      - series: nimbara_log_backup_failing{instance="first_leader"}
+        values: 0 1 stale
+      - series: nimbara_log_backup_failing{instance="second_leader"}
+        values: _ _ 1 0
+    alert_rule_test:
+      - { eval_time: 0m, alertname: NimbaraBackupOutdated, exp_alerts: [] }
+      - { eval_time: 20m, alertname: NimbaraBackupOutdated, exp_alerts: [{}] }
+      - { eval_time: 30m, alertname: NimbaraBackupOutdated, exp_alerts: [] }
+      - { eval_time: 10m, alertname: NimbaraBackupFailing, exp_alerts: [] }
+      - { eval_time: 20m, alertname: NimbaraBackupFailing, exp_alerts: [{}] }
