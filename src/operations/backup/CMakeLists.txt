@@ -1,2 +1,2 @@
-nimbara_add_library(backup nimbara_authority_reshard nimbara_console nimbara_history_service nimbara_launcher
+nimbara_add_library(backup nimbara_authority_reshard nimbara_bucket nimbara_console nimbara_history_service nimbara_launcher
   ${ZSTD_LIBRARY})

@@ -1,5 +1,5 @@
 // What operators supply: world files, backup files, erasure lists, join tokens, HTTP forms and
-// times.
+// times, and the responses of their bucket.
 #include <zstd.h>
 
 #include <fstream>
@@ -8,6 +8,8 @@
 
 #include "http/http_server.h"
 #include "operations/backup/backup_set.h"
+#include "operations/bucket/bucket_catalog.h"
+#include "operations/bucket/s3_response.h"
 #include "operations/history/database/time_text.h"
 #include "operations/history/service/erasure_list.h"
 #include "operations/launcher/join_token.h"
@@ -224,11 +226,48 @@ std::vector<Input> make_erasure_list_seeds() {
       {{0, ""}, {0, "2027-01-07T22:30:05Z 17 00c0ffee"}, {0, "5d 18 00000001 00060c6a2b3c4d5e\r"}}};
 }
 
+// The steps are the parts of one response.
+bool run_bucket_listing(const Input& input) {
+  std::string xml;
+  for (const Step& step : input) xml += step.payload;
+  std::ignore = bucket::describe_error_body(xml);
+  const std::optional<bucket::ListingPage> page = bucket::parse_listing(xml);
+  if (!page) return false;
+  const bucket::BucketCatalog catalog(page->keys);
+  const std::vector<std::string> expired_names = catalog.list_expired_objects(1, 9'000, 1ms, {});
+  std::vector<bucket::FileName> files;
+  try {
+    files = catalog.list_files(1);
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+  NIMBARA_CHECK(bucket::find_first_needed_file(files, 2'000) < files.size(),
+                "a restore starts beyond the last file");
+  NIMBARA_CHECK(std::ranges::count(expired_names, files.back().get_object_name(0)) == 0,
+                "the newest file has expired");
+  return true;
+}
+
+std::vector<Input> make_bucket_listing_seeds() {
+  Input input{{0, "<ListBucketResult><IsTruncated>false</IsTruncated>"}};
+  for (std::uint32_t number = 1; number <= 6; ++number) {
+    const bucket::FileName file{{1, 2, number / 4},
+                                number,
+                                std::int64_t{1'000} * number,
+                                number,
+                                static_cast<bucket::FileKind>(number % 3)};
+    input.push_back({0, "<Contents><Key>" + file.get_object_name(0) + "</Key></Contents>"});
+  }
+  input.push_back({0, "</ListBucketResult>"});
+  return {input};
+}
+
 }  // namespace
 
 std::vector<Target> list_operator_targets() {
   return {{"world", nullptr, run_world, make_world_seeds},
           {"backup", proto::BackupManifest::descriptor(), run_backup, make_backup_seeds},
+          {"bucket_listing", nullptr, run_bucket_listing, make_bucket_listing_seeds},
           {"erasure_list", nullptr, run_erasure_list, make_erasure_list_seeds},
           {"join_token", proto::JoinToken::descriptor(), run_join_token, make_join_token_seeds},
           {"form", nullptr, run_forms, make_form_seeds}};

@@ -1,0 +1,1 @@
+nimbara_add_library(bucket nimbara_auth nimbara_history_service nimbara_http EXPAT::EXPAT)
