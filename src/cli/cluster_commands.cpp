@@ -15,6 +15,7 @@
 #include "cli/termination_signals.h"
 #include "cli/world_watcher.h"
 #include "net/address.h"
+#include "operations/backup/backup_settings.h"
 #include "operations/console/database.h"
 #include "operations/history/service/configuration.h"
 #include "operations/launcher/local_cluster.h"
@@ -55,14 +56,15 @@ class Supervisor {
   explicit Supervisor(LocalCluster& cluster) : cluster_(cluster) {}
 
   // Before the cluster serves, an error exit is a configuration error and is thrown. That of the
-  // console or a voice server is not, because the game runs without them.
+  // console, the backup or a voice server is not, because the game runs without them.
   void supervise_processes(bool is_serving) {
     const Instant now = Instant::clock::now();
     for (const ProcessExit& exit : cluster_.take_exits()) {
       const std::string description = describe_exit(cluster_, exit);
       const bool is_console = exit.id == console_process;
       const bool has_failed = exit.exit_code != 0;
-      if (!is_serving && has_failed && !is_console && exit.id.role != Role::voice)
+      if (!is_serving && has_failed && !is_console && exit.id != backup_process &&
+          exit.id.role != Role::voice)
         throw std::runtime_error(description);
       has_console_exited_ |= is_console;
       const bool has_crashed = exit.signal_number != 0 || has_failed;
@@ -327,6 +329,7 @@ void run_up(const UpArguments& arguments) {
     create_missing_cluster_files(arguments.directory);
   }
   const std::optional<std::string> login_url = prepare_login_service(arguments.directory);
+  if (!arguments.omits_backup) std::ignore = backup::load_backup_settings(arguments.directory);
   std::vector<std::string> page_gateways;
   const auto get_process_options = [&](ProcessId id) {
     ProcessOptions options;
@@ -349,6 +352,7 @@ void run_up(const UpArguments& arguments) {
                   LocalClusterOptions{.is_archiving = arguments.is_archiving,
                                       .runs_console = !arguments.omits_console,
                                       .runs_login = login_url.has_value(),
+                                      .runs_backup = !arguments.omits_backup,
                                       .advertises_gateways = true,
                                       .get_process_options = get_process_options});
   page_gateways = cluster->get_deployment().gateway_addresses;

@@ -28,6 +28,7 @@ void add_up_command(CLI::App& app) {
   parser.add_flag("--archive", arguments.is_archiving, "Keep trimmed segments in archive/");
   parser.add_flag("--no-console", arguments.omits_console,
                   "Don't run the console and its history service");
+  parser.add_flag("--no-backup", arguments.omits_backup, "Don't run the continuous backup");
   parser.add_flag(
       "--allow-plaintext", arguments.allows_plaintext,
       "Passed to every server of players or staff: for a TLS proxy or a private network");

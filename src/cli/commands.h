@@ -39,6 +39,7 @@ struct UpArguments {
   std::size_t bot_count = 0;
   bool is_archiving = false;
   bool omits_console = false;
+  bool omits_backup = false;
   bool allows_plaintext = false;
 };
 

@@ -126,8 +126,7 @@ void run_console(const ConsoleArguments& arguments) {
   const console::ServerOptions options = make_server_options(arguments.cluster, arguments.server);
   if (!arguments.history_backup.empty() &&
       !std::filesystem::exists(history::get_database_file(directory))) {
-    restore_history(arguments.history_backup, directory,
-                    history::get_erasure_file(arguments.cluster.directory),
+    restore_history(arguments.history_backup, arguments.cluster.directory, directory,
                     [&] { return signals.wait_for_signal(0s); });
   }
   std::atomic<std::chrono::sys_seconds> certificate_expiry_time;  // The epoch without TLS.

@@ -1,6 +1,7 @@
 // The subcommands `console`, `history`, `backup`, `verify-backup` and `restore`.
 #pragma once
 
+#include "cli/bucket_access.h"
 #include "cli/commands.h"
 #include "cli/console_server.h"
 #include "operations/backup/backup.h"
@@ -35,7 +36,7 @@ void run_history(const HistoryArguments& arguments);
 
 struct BackupArguments {
   AdministratorAccess cluster;
-  std::filesystem::path output;
+  std::filesystem::path output;  // Empty: the city's own continuous backup.
   bool is_continuous = false;
   backup::ContinuousOptions continuous;
   bool omits_history = false;
@@ -44,6 +45,7 @@ struct BackupArguments {
 
 struct VerifyBackupArguments {
   std::filesystem::path source;
+  BucketArguments bucket;
 };
 
 struct RestoreArguments : DeploymentArguments {
@@ -55,12 +57,15 @@ struct RestoreArguments : DeploymentArguments {
   bool omits_erasures = false;
   bool is_from_replicas = false;  // `source` is a cluster directory.
   std::optional<std::size_t> shard_count;
+  BucketArguments bucket;
+  bool uses_configuration = false;
 };
 
-// Creates `history_directory` from the backup `source`.
+// Creates `history_directory` from the backup `source`, which may be in the bucket of
+// `cluster_directory`.
 void restore_history(const std::filesystem::path& source,
+                     const std::filesystem::path& cluster_directory,
                      const std::filesystem::path& history_directory,
-                     const std::filesystem::path& erasure_file,
                      const std::function<bool()>& is_interrupted);
 void run_backup(const BackupArguments& arguments);
 void run_verify_backup(const VerifyBackupArguments& arguments);

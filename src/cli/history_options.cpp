@@ -1,6 +1,7 @@
 // The command lines of history_commands.h.
 #include "cli/history_commands.h"
 #include "cli/options.h"
+#include "operations/backup/backup_settings.h"
 #include "operations/history/database/queries.h"
 #include "operations/history/database/time_text.h"
 #include "protocol/codec/districts.h"
@@ -37,12 +38,13 @@ void add_time_option(CLI::App& parser, const std::string& name, Time& time_us,
 CLI::Option* add_duration_option(CLI::App& parser, const std::string& name, Duration& duration,
                                  const std::string& description) {
   const auto set_duration = [&duration](const std::string& text) {
-    duration = history::parse_duration(text);
-    if (duration < 100ms || duration > 24h * 3'650) {
-      throw std::invalid_argument("expected a duration from 0.1s to 3650d");
-    }
+    duration = backup::parse_backup_duration(text);
   };
   return add_parsed_option(parser, name, set_duration, description)->type_name("DURATION");
+}
+
+std::string check_backup_source(const std::string& text) {
+  return bucket::is_bucket_url(text) ? "" : CLI::ExistingPath(text);
 }
 
 void add_console_command(CLI::App& app) {
@@ -58,7 +60,7 @@ void add_console_command(CLI::App& app) {
   parser
       .add_option("--history-from", arguments.history_backup,
                   "A backup of this city, from which a console without a history continues it")
-      ->check(CLI::ExistingPath);
+      ->check(check_backup_source);
   add_metrics_options(parser, arguments.cluster.access);
   add_console_server_options(parser, arguments.server);
 }
@@ -79,42 +81,57 @@ void add_backup_command(CLI::App& app) {
   auto [parser, arguments] = add_command(app, "backup", "Back up a running city", run_backup);
   add_administrator_options(parser, arguments.cluster);
   add_replicas_option(parser, arguments.cluster.access);
-  add_path_option(parser, "-o,--output", arguments.output,
-                  "A new file, or a directory with --continuous")
-      ->required();
+  const auto check_output = [](const std::string& text) {
+    return check_local_path(text) +
+           (bucket::is_bucket_url(text) ? ". `nimbara backup-bucket` sets up a bucket" : "");
+  };
+  auto* output = parser
+                     .add_option("-o,--output", arguments.output,
+                                 "A new file, or a directory with --continuous. Without it, "
+                                 "--continuous follows the [backup] table of cluster.toml")
+                     ->check(check_output);
   auto* continuous = parser.add_flag("--continuous", arguments.is_continuous,
                                      "Keep running, so that any retained time can be restored");
   add_duration_option(parser, "--interval", arguments.continuous.increment_interval,
                       "Between two files of new records. Default: 10s")
-      ->needs(continuous);
+      ->needs(continuous, output);
   add_duration_option(parser, "--full-interval", arguments.continuous.full_interval,
                       "Between two full files. Default: 24h")
-      ->needs(continuous);
+      ->needs(continuous, output);
   add_duration_option(parser, "--keep", arguments.continuous.retention,
                       "How far back a restore can go. Default: 7d")
-      ->needs(continuous);
+      ->needs(continuous, output);
+  parser
+      .add_option("--max-size", arguments.continuous.space.max_byte_count,
+                  "Remove the oldest files beyond this size. Default: no limit")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description("SIZE"))
+      ->needs(continuous, output);
   parser.add_flag("--no-history", arguments.omits_history, "Leave out the history database");
   add_number_option(parser, "--timeout", arguments.timeout_s, 0.01, 86'400,
                     "Seconds to wait for the shards' states, and for their leaders");
 }
 
-void add_backup_argument(CLI::App& parser, std::filesystem::path& source) {
-  parser.add_option("backup", source, "A backup file, or the directory of a continuous backup")
+void add_backup_argument(CLI::App& parser, std::filesystem::path& source, BucketArguments& bucket) {
+  parser
+      .add_option("backup", source,
+                  "A backup file, the directory of a continuous backup, or s3://BUCKET[/PREFIX]")
       ->required()
-      ->check(CLI::ExistingPath);
+      ->check(check_backup_source);
+  add_bucket_options(parser, bucket);
+  parser.add_option("--run", bucket.run_id, "Which of a bucket's backups, if it has several");
 }
 
 void add_verify_backup_command(CLI::App& app) {
   auto [parser, arguments] = add_command(
       app, "verify-backup", "Check a backup, and print the times that it has", run_verify_backup);
-  add_backup_argument(parser, arguments.source);
+  add_backup_argument(parser, arguments.source, arguments.bucket);
 }
 
 void add_restore_command(CLI::App& app) {
   auto [parser, arguments] = add_command(
       app, "restore", "Create a new cluster directory from a backup or from stopped replicas",
       run_restore);
-  add_backup_argument(parser, arguments.source);
+  add_backup_argument(parser, arguments.source, arguments.bucket);
   add_path_option(parser, "directory", arguments.directory, "The new cluster directory")
       ->required();
   add_time_option(parser, "--at", arguments.time_us, "A time in a continuous backup");
@@ -137,6 +154,10 @@ void add_restore_command(CLI::App& app) {
   parser.add_flag("--without-erasures", arguments.omits_erasures,
                   "Restore although the backup has no erasures.txt beside it");
   add_deployment_options(parser, arguments);
+  parser
+      .add_flag("--with-configuration", arguments.uses_configuration,
+                "Replace the former city: use its addresses, webhooks, login service and bucket")
+      ->excludes("--from-replicas", "--replica-count", "--gateway-count", "--voice-count");
 }
 
 }  // namespace
@@ -145,6 +166,7 @@ void add_history_commands(CLI::App& app) {
   add_console_command(app);
   add_history_command(app);
   add_backup_command(app);
+  add_backup_bucket_command(app);
   add_verify_backup_command(app);
   add_restore_command(app);
 }

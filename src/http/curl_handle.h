@@ -18,7 +18,8 @@ struct BoundedBuffer {
 };
 
 // A write or header callback, whose `output` is a BoundedBuffer.
-inline std::size_t append_bounded(char* bytes, std::size_t /*size*/, std::size_t count, void* output) {
+inline std::size_t append_bounded(char* bytes, std::size_t /*size*/, std::size_t count,
+                                  void* output) {
   auto& buffer = *static_cast<BoundedBuffer*>(output);
   if (buffer.bytes.size() + count > buffer.max_byte_count) return 0;
   buffer.bytes.append(bytes, count);

@@ -7,8 +7,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <random>
+
 #include "net/event_loop.h"
+#include "operations/backup/backup_monitor.h"
 #include "operations/backup/backup_pruning.h"
+#include "operations/backup/city_files.h"
 #include "operations/backup/history_copy.h"
 #include "operations/backup/history_order.h"
 #include "operations/console/history_state.h"
@@ -32,8 +36,15 @@ constexpr Duration cursor_removal_timeout = 2s;
 // Limits the silence of a shard, beyond the increment interval.
 constexpr Duration max_silent_duration = 10s;
 constexpr int first_retry_interval_count = 6;  // Increment intervals after a failed history copy.
+// A paused backup waits for this much further space, so that it does not pause again at once.
+constexpr std::uint64_t resumption_margin_byte_count = std::uint64_t{16} << 20U;
 // The removal of a cursor that does not exist is a record without an effect.
 constexpr auto barrier_reader_name = "backup barrier";
+
+std::uint64_t draw_run_id() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>()(device);
+}
 
 class BackupProcess final : public history::FollowerProcess, private history::LogConsumer {
  public:
@@ -49,6 +60,8 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
     if (options_.continuous) {
       file_system_.create_directory(output_);
       lock_ = file_system_.lock_directory(output_);
+      space_.emplace(file_system_, output_, options_.continuous->space);
+      monitor_.emplace(options_, reader_name_);
     } else if (std::filesystem::exists(output_)) {
       throw std::runtime_error(output_.string() + " exists already; nothing was changed");
     } else {
@@ -60,6 +73,10 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
   Instant poll() override {
     const Instant deadline = follower_.poll();
     const Instant now = environment_.get_time();
+    if (space_ && (full_ || increment_) && now >= next_space_check_time_) {
+      next_space_check_time_ = now + step_interval;
+      if (!space_->make_room()) pause_for_space();
+    }
     if (!closed_files_.empty() && now >= next_commit_check_time_) {
       next_commit_check_time_ = now + step_interval;
       if (!is_awaiting_history(now)) commit_closed_files();
@@ -79,6 +96,10 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
   }
   [[nodiscard]] bool is_finished() const override { return phase_ == Phase::finished; }
 
+  void finish_uploads() {
+    if (monitor_) monitor_->finish_uploads();
+  }
+
   [[nodiscard]] std::int64_t get_saved_time_us() const {
     if (!saved_time_us_)
       throw std::runtime_error("the backup was interrupted; no file was written");
@@ -94,6 +115,7 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
     writing_history,
     awaiting_barrier,
     idle,
+    awaiting_space,
     stopping,
     removing_cursors,
     finished
@@ -104,7 +126,6 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
         : writer(file_system, path), manifest(std::move(start)) {}
     BackupWriter writer;
     proto::BackupManifest manifest;
-    std::int64_t complete_time_us = 0;  // The lowest of the shards' latest times at its end.
   };
   struct ShardProgress {
     std::int64_t latest_time_us = 0;
@@ -176,10 +197,14 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
         if (has_reached_barriers()) finish_full_file();
         break;
       case Phase::idle:
-        if (needs_new_history_ || now >= phase_time_ + history_retry_delay_.value_or(
-                                                           options_.continuous->full_interval)) {
+        if (needs_new_history_ || space_->needs_full_file() ||
+            now >=
+                phase_time_ + history_retry_delay_.value_or(options_.continuous->full_interval)) {
           start_full_file();
         }
+        break;
+      case Phase::awaiting_space:
+        if (space_->make_room(resumption_byte_count_)) start_full_file();
         break;
       case Phase::stopping:
         if (!options_.continuous || !saved_time_us_) {
@@ -223,10 +248,31 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
     }
     prune_backups(file_system_, output_, progress_[ShardId{}].latest_time_us,
                   options_.continuous->retention, /*has_console_copy=*/false);
+    space_->read_directory();
+  }
+
+  // The cursors go too, because they would fill the replicas' volumes instead.
+  void pause_for_space() {
+    resumption_byte_count_ =
+        std::max(space_->get_full_byte_count(), full_ ? full_->writer.get_byte_count() : 0) +
+        resumption_margin_byte_count;
+    end_chain(Phase::awaiting_space);
+    for (const ShardId shard : list_shards()) follower_.move_cursor(shard, reader_name_, {});
+    monitor_->set_error("space", "paused: " + space_->describe_shortage(resumption_byte_count_));
+  }
+
+  // The copy is a temporary file, and then a compressed part of the full file.
+  void make_room_for_history() {
+    std::error_code error;
+    const std::uint64_t byte_count = std::filesystem::file_size(options_.history_database, error);
+    if (error || space_->make_room(space_->get_full_byte_count(), byte_count * 3 / 2)) return;
+    throw std::runtime_error(
+        space_->describe_shortage(space_->get_full_byte_count() + byte_count * 3 / 2));
   }
 
   void start_history_copy() try {
     if (options_.omits_history || options_.history_database.empty()) return;
+    if (space_) make_room_for_history();
     history_.emplace(file_system_, history_thread_, options_.history_database,
                      make_temporary_path("history"), full_->manifest);
   } catch (const std::runtime_error& error) {
@@ -238,7 +284,7 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
     if (!history_->is_copied()) return true;
     if (history_->has_database()) return false;
     history_.reset();
-    history_retry_delay_.reset();
+    end_history_retries();
     return false;
   } catch (const std::runtime_error& error) {
     omit_history(error);
@@ -247,10 +293,15 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
 
   void check_history() try {
     history_->check_cursors(state_);
-    history_retry_delay_.reset();
+    end_history_retries();
   } catch (const std::runtime_error& error) {
     full_order_->ignore_database();
     omit_history(error);
+  }
+
+  void end_history_retries() {
+    history_retry_delay_.reset();
+    if (monitor_) monitor_->set_error("history", "");
   }
 
   // The loss of the history must not prevent the backup of the world.
@@ -258,6 +309,7 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
     spdlog::error("{}; the next full file has no history", error.what());
     history_.reset();
     if (!options_.continuous) return;
+    monitor_->set_error("history", "the backup lacks the history; its log has the cause");
     // Each retry writes a full file, so the backoff is exponential.
     history_retry_delay_ = std::min(options_.continuous->full_interval,
                                     history_retry_delay_ ? *history_retry_delay_ * 2
@@ -314,6 +366,7 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
 
   [[nodiscard]] proto::BackupManifest describe_start() const {
     proto::BackupManifest manifest;
+    manifest.set_run_id(run_id_);
     for (const history::CityState::Shard& state : state_.get_shards()) {
       proto::BackupManifest::Shard& shard = *manifest.add_shards();
       shard.set_log_id(state.log_id);
@@ -323,6 +376,7 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
   }
 
   void start_full_file() {
+    if (space_ && !space_->make_room(space_->get_full_byte_count())) return pause_for_space();
     full_ = std::make_unique<OpenFile>(file_system_, make_temporary_path("full"), describe_start());
     full_->manifest.set_is_full(true);
     for (const ShardId shard : list_shards()) {
@@ -373,7 +427,7 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
       times_us.push_back(progress_[shard].latest_time_us);
     }
     file->manifest.set_end_time_us(std::ranges::max(times_us));
-    file->complete_time_us = std::ranges::min(times_us);
+    file->manifest.set_complete_time_us(std::ranges::min(times_us));
     file->writer.set_console_account(console::read_service_account(get_console_table()));
     closed_files_.push_back(std::move(file));
     close_time_ = environment_.get_time();
@@ -427,17 +481,35 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
         (is_full ? full_order_ : increment_order_)->export_order(file.writer);
     needs_new_history_ = !is_order_continued || (needs_new_history_ && !is_full);
     copy_erasures();
+    export_city_files(file);
     file.writer.commit(file.manifest, options_.continuous ? make_next_path() : output_);
-    saved_time_us_ = file.complete_time_us;
+    saved_time_us_ = file.manifest.complete_time_us();
     if (is_full && options_.is_for_restore && !console::has_head(get_console_table())) {
       spdlog::warn(
           "no console of this release has run in the city, so the backup has no staff members or "
           "idempotency keys");
     }
-    if (!is_full || !options_.continuous) return;
-    spdlog::info("wrote a full backup up to {}", history::format_time(file.complete_time_us));
-    prune_backups(file_system_, output_, file.manifest.end_time_us(),
-                  options_.continuous->retention, console::has_head(get_console_table()));
+    if (!options_.continuous) return;
+    if (is_full) {
+      spdlog::info("wrote a full backup up to {}", history::format_time(*saved_time_us_));
+      prune_backups(file_system_, output_, file.manifest.end_time_us(),
+                    options_.continuous->retention, console::has_head(get_console_table()));
+      space_->read_directory();
+      monitor_->set_error("space", "");
+    } else {
+      space_->add_file(last_number_, /*is_full=*/false);
+    }
+    std::ignore = space_->make_room();  // The next poll acts on a shortage.
+    monitor_->report_file(*saved_time_us_);
+  }
+
+  void export_city_files(OpenFile& file) {
+    const std::string error = city_files_.export_files(file.writer, file.manifest);
+    if (monitor_) {
+      monitor_->set_error("world files", error);
+    } else if (!error.empty()) {
+      spdlog::error("{}", error);
+    }
   }
 
   [[nodiscard]] storage::Path make_next_path() {
@@ -477,6 +549,12 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
   std::map<ShardId, ShardProgress> progress_;
   std::uint64_t last_number_ = 0;
   std::optional<std::int64_t> saved_time_us_;
+  std::uint64_t run_id_ = draw_run_id();
+  CityFileExporter city_files_{options_.cluster_directory};
+  std::optional<SpaceLimiter> space_;  // In a continuous backup, as is monitor_.
+  Instant next_space_check_time_;
+  std::uint64_t resumption_byte_count_ = 0;  // What Phase::awaiting_space awaits.
+  std::optional<BackupMonitor> monitor_;
 };
 
 }  // namespace
@@ -488,6 +566,7 @@ std::int64_t run_backup(const BackupOptions& options) {
   BackupProcess process(host, options);
   host.start(process);
   loop.run();
+  process.finish_uploads();
   return process.get_saved_time_us();
 }
 

@@ -7,6 +7,7 @@
 
 #include "core/time.h"
 #include "net/credentials.h"
+#include "operations/backup/space_limit.h"
 
 namespace nimbara::backup {
 
@@ -14,6 +15,7 @@ struct ContinuousOptions {
   Duration increment_interval = 10s;
   Duration full_interval = 24h;
   Duration retention = 24h * 7;
+  SpaceLimits space;
 };
 
 struct BackupOptions {
@@ -25,7 +27,9 @@ struct BackupOptions {
   bool omits_history = false;   // Saves only the sequences of its new entries.
   std::filesystem::path output;  // A new file, or a directory if `continuous`.
   std::optional<ContinuousOptions> continuous;
-  Duration timeout = 60s;  // The timeout of each wait for the cluster, unless `continuous`.
+  std::filesystem::path cluster_directory;  // Unless empty, its world files are included.
+  bool uses_bucket = false;  // With `continuous`: uploads to the bucket of cluster_directory.
+  Duration timeout = 60s;    // The timeout of each wait for the cluster, unless `continuous`.
 };
 
 // Returns the time up to which it has saved the records of every shard. A continuous backup returns

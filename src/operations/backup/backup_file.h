@@ -38,12 +38,13 @@ class BackupWriter {
   void add_console(std::string bytes);
   void set_console_account(std::string account) { console_account_ = std::move(account); }
   void add_order(proto::BackupBlock::HistoryOrder order);
+  void write_block(const proto::BackupBlock& block);
+  [[nodiscard]] std::uint64_t get_byte_count() const { return offset_; }
   // Syncs the file and renames it to `path`, in the same directory.
   void commit(proto::BackupManifest manifest, const storage::Path& path);
 
  private:
   void write_entries();
-  void write_block(const proto::BackupBlock& block);
   void write_bytes(std::string_view bytes);
 
   storage::FileSystem& file_system_;

@@ -360,6 +360,7 @@ RestoreResult restore_point(storage::FileSystem& file_system,
             history_index = find_history_chain(chains, point.chain_index, unusable_paths);
             result = write_cluster_data(file_system, chains, point, history_index, options,
                                         directory, deployment);
+            options.write_files(directory);
             report_losses(result);
           });
       return result;
@@ -482,6 +483,7 @@ RestoreResult restore_cluster(const RestoreOptions& options) {
     const RestorePoint point = select_restore_point(chains, options.time_us);
     const std::vector<BackupReader>& files = chains[point.chain_index].files;
     std::ignore = options.read_erasures();  // It may throw, which should precede the replay.
+    options.receive_files(extract_city_files(chains, point, options.time_us));
     const Deployment deployment = options.make_deployment(point.last_indexes.size());
     // With clock skew, a consistent cut ends before the requested time. Only the replay shows
     // where.

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "operations/backup/city_files.h"
 #include "operations/backup/later_access.h"
 #include "operations/history/service/erasure_list.h"
 #include "operations/launcher/deployment.h"
@@ -30,6 +31,10 @@ struct RestoreOptions {
   std::function<void(const RestoreLosses&)> report_losses = [](const RestoreLosses&) {};
   // Called once the source is known to be restorable.
   std::function<history::ErasureList()> read_erasures = [] { return history::ErasureList(); };
+  // Gets the backup's world and configuration files, before make_deployment is called.
+  std::function<void(CityFiles)> receive_files = [](const CityFiles&) {};
+  // May call write_cluster_files.
+  std::function<void(const ClusterDirectory&)> write_files = [](const ClusterDirectory&) {};
 };
 
 struct RestoreResult {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include <fstream>
 #include <random>
 #include <set>
 
@@ -104,8 +105,9 @@ std::vector<std::string> read_strings(const toml::node& node, std::string_view k
   return strings;
 }
 
-Deployment parse_deployment(std::string_view text) {
+Deployment read_deployment(std::string_view text) {
   Deployment deployment;
+  toml::table service_tables;
   for (const auto& [key, node] : parse_toml_document(text)) {
     if (key == "replica_addresses") {
       deployment.replica_addresses = read_strings(node, key);
@@ -125,12 +127,17 @@ Deployment parse_deployment(std::string_view text) {
       deployment.map_address = read_value<std::string>(node, key, "a string");
     } else if (key == "console_address") {
       deployment.console_address = read_value<std::string>(node, key, "a string");
-    } else if (key != "history" && key != "webhooks") {  // history/configuration.h reads those.
+    } else if (key == "history" || key == "webhooks" || key == "backup") {
+      service_tables.insert(key, node);
+    } else {
       throw std::runtime_error(
           fmt::format("line {}: unknown key \"{}\"", node.source().begin.line, key.str()));
     }
   }
   validate_deployment(deployment);
+  std::ostringstream tables_text;
+  tables_text << service_tables;
+  deployment.service_tables = tables_text.str();
   return deployment;
 }
 
@@ -166,6 +173,7 @@ std::string format_deployment(const Deployment& deployment) {
          << "voice_addresses = " << to_toml_array(deployment.voice_addresses) << "\n"
          << "voice_listen_addresses = " << to_toml_array(deployment.voice_listen_addresses) << "\n";
   }
+  if (!deployment.service_tables.empty()) text << "\n" << deployment.service_tables << "\n";
   return text.str();
 }
 
@@ -184,7 +192,8 @@ void format_data_directories(const ClusterDirectory& directory, const Deployment
   }
 }
 
-// It exists from before the first other entry until cluster.toml is written.
+// It exists from before the first other entry until cluster.toml is written. It has the names of
+// the entries of write_cluster_files, each followed by a slash.
 constexpr std::string_view incomplete_marker_name = ".incomplete";
 // In the order of their removal.
 constexpr std::array<std::string_view, 7> created_entry_names{"data",
@@ -195,15 +204,26 @@ constexpr std::array<std::string_view, 7> created_entry_names{"data",
                                                               "erasures.txt.temporary",
                                                               incomplete_marker_name};
 
+std::vector<std::string> list_created_entries(const fs::path& root) {
+  std::vector<std::string> names;
+  std::ifstream marker(root / incomplete_marker_name);
+  for (std::string name; std::getline(marker, name, '/');) {
+    if (!name.empty() && name != "." && name != "..") names.push_back(name);
+  }
+  names.insert(names.end(), created_entry_names.begin(), created_entry_names.end());
+  return names;
+}
+
 bool has_only_incomplete_entries(const ClusterDirectory& directory) {
+  const std::vector<std::string> names = list_created_entries(directory.get_root());
   return directory.is_incomplete() &&
-         std::ranges::all_of(fs::directory_iterator(directory.get_root()), [](const auto& entry) {
-           return std::ranges::count(created_entry_names, entry.path().filename().string()) != 0;
+         std::ranges::all_of(fs::directory_iterator(directory.get_root()), [&](const auto& entry) {
+           return std::ranges::count(names, entry.path().filename().string()) != 0;
          });
 }
 
 void remove_created_entries(const fs::path& root) {
-  for (const std::string_view name : created_entry_names) fs::remove_all(root / name);
+  for (const std::string& name : list_created_entries(root)) fs::remove_all(root / name);
 }
 
 }  // namespace
@@ -279,15 +299,16 @@ Deployment ClusterDirectory::load_deployment() const {
   if (!fs::exists(path)) {
     throw std::runtime_error(path + " does not exist; `nimbara init` creates a cluster directory");
   }
-  const std::string text = net::read_file(path);
-  try {
-    return parse_deployment(text);
-  } catch (const toml::parse_error& error) {
-    throw std::runtime_error(
-        fmt::format("{}: line {}: {}", path, error.source().begin.line, error.description()));
-  } catch (const std::runtime_error& error) {
-    throw std::runtime_error(fmt::format("{}: {}", path, error.what()));
-  }
+  return parse_deployment(net::read_file(path), path);
+}
+
+Deployment parse_deployment(std::string_view text, const std::string& file_name) try {
+  return read_deployment(text);
+} catch (const toml::parse_error& error) {
+  throw std::runtime_error(
+      fmt::format("{}: line {}: {}", file_name, error.source().begin.line, error.description()));
+} catch (const std::runtime_error& error) {
+  throw std::runtime_error(fmt::format("{}: {}", file_name, error.what()));
 }
 
 net::Credentials ClusterDirectory::load_credentials(Role role) const {
@@ -300,6 +321,18 @@ void initialize_cluster(const fs::path& root, const Deployment& deployment,
   create_cluster_directory(root, deployment, [&](const ClusterDirectory& directory) {
     format_data_directories(directory, deployment, world, log_readers);
   });
+}
+
+void write_cluster_files(const ClusterDirectory& directory,
+                         const std::map<std::string, std::string>& files, unsigned mode) {
+  std::set<std::string> names;
+  for (const auto& [path, contents] : files) names.insert(fs::path(path).begin()->string() + '/');
+  const auto marker = storage::PosixFileSystem().open_file(
+      directory.get_root() / incomplete_marker_name, storage::OpenMode::overwrite);
+  marker->write_at(marker->get_size(), fmt::to_string(fmt::join(names, "")));
+  marker->sync();
+  for (const auto& [path, contents] : files)
+    net::write_new_file(directory.get_root() / path, contents, mode);
 }
 
 std::vector<InitialReplica> list_initial_replicas(storage::FileSystem& file_system,

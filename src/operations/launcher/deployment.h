@@ -4,11 +4,13 @@
 //   credentials/{authority,replica,simulation,gateway,administrator,voice}/
 //   data/replica-N/      the data directory of a replica
 //   archive/replica-N/   its trimmed segments, if archiving is enabled
+//   backup/              the continuous backup
 //   history/             the database of the history service
 //   logs/NAME.log        the output of each process
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -45,7 +47,11 @@ struct Deployment {
   // Like gateway_addresses and gateway_listen_addresses.
   std::vector<std::string> voice_addresses;
   std::vector<std::string> voice_listen_addresses;
+  std::string service_tables;  // The rest of cluster.toml, which services read, as TOML.
 };
+
+// Parses a cluster.toml. Throws std::runtime_error that names `file_name` and the cause.
+[[nodiscard]] Deployment parse_deployment(std::string_view text, const std::string& file_name);
 
 // Returns a listen address for `role` on a free loopback port.
 [[nodiscard]] std::string make_loopback_address(Role role);
@@ -92,6 +98,9 @@ void initialize_cluster(const std::filesystem::path& root, const Deployment& dep
 // call are removed by the next one.
 void create_cluster_directory(const std::filesystem::path& root, const Deployment& deployment,
                               const std::function<void(const ClusterDirectory&)>& write_data);
+// For a `write_data`: writes `files`, by their relative paths, so that they too are removed.
+void write_cluster_files(const ClusterDirectory& directory,
+                         const std::map<std::string, std::string>& files, unsigned mode);
 [[nodiscard]] std::vector<InitialReplica> list_initial_replicas(storage::FileSystem& file_system,
                                                                 const ClusterDirectory& directory,
                                                                 const Deployment& deployment,

@@ -63,6 +63,7 @@ LocalCluster::LocalCluster(const std::filesystem::path& directory, LocalClusterO
     net::add_role_credentials(directory_.get_credentials_root(), Role::voice);
   if (options_.runs_console) children_[console_process] = {};
   if (options_.runs_login) children_[login_process] = {};
+  if (options_.runs_backup) children_[backup_process] = {};
 }
 
 LocalCluster::~LocalCluster() {
@@ -98,7 +99,7 @@ std::string LocalCluster::get_address(ProcessId id) const {
 ShardId LocalCluster::get_first_shard(ProcessId id) const {
   const std::lock_guard lock(mutex_);
   if (id.role == Role::replica) return deployment_.get_replica_shard(id.index);
-  if (id.role == Role::gateway || id.role == Role::voice) return {};
+  if (id.role != Role::simulation) return {};
   return ShardId{static_cast<std::uint32_t>(id.index % deployment_.shard_count)};
 }
 
@@ -135,6 +136,8 @@ std::vector<std::string> LocalCluster::make_arguments(ProcessId id) const {
     if (options_.is_archiving) {
       append({"--archive-directory", directory_.get_archive_directory(id.index)});
     }
+  } else if (id == backup_process) {
+    append({"backup", directory_.get_root(), "--continuous"});
   } else if (id == console_process) {
     append({"console", directory_.get_root()});
     if (!deployment_.gateway_listen_addresses.empty()) {
@@ -276,6 +279,12 @@ bool LocalCluster::has_log_moved() const try {
 }
 
 void LocalCluster::stop_for_restart(Duration timeout) {
+  // It needs the replicas, to release the log that they keep for it.
+  if (options_.runs_backup) {
+    constexpr Duration backup_stop_timeout = 6s;
+    signal_expecting_exit(backup_process, SIGTERM);
+    if (!wait_for_exit(backup_process, backup_stop_timeout)) kill_process(backup_process);
+  }
   if (has_log_moved()) {
     constexpr Duration drain_timeout = 20s;
     stop_role(Role::gateway, timeout);

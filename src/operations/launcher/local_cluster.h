@@ -32,6 +32,7 @@ struct LocalClusterOptions {
   bool is_archiving = false;         // To ClusterDirectory::get_archive_directory.
   bool runs_console = false;         // As console_process.
   bool runs_login = false;           // As login_process.
+  bool runs_backup = false;          // As backup_process.
   bool advertises_gateways = false;  // Also the two gateways of one shard, which need no areas.
   // Called at each start of a process; may be empty.
   std::function<ProcessOptions(ProcessId)> get_process_options;
@@ -58,7 +59,7 @@ class LocalCluster {
   [[nodiscard]] std::vector<ProcessId> get_process_ids(Role role) const;
   [[nodiscard]] std::string get_address(ProcessId id) const;  // Empty for a simulation node.
   // Returns the shard whose replicas the process gets on its command line. Simulation nodes are
-  // dealt to the shards in turn, and gateways start at shard 0.
+  // dealt to the shards in turn, and the other roles start at shard 0.
   [[nodiscard]] ShardId get_first_shard(ProcessId id) const;
   // Returns no value unless the process is running or paused.
   [[nodiscard]] std::optional<pid_t> get_pid(ProcessId id) const;

@@ -172,7 +172,7 @@ TEST_F(CommandLineTest, UpRestartsACrashedProcessAndContinuesTheWorldAfterSigint
                              "GET / HTTP/1.0\r\nHost: localhost\r\n\r\n"),
               HasSubstr("Nimbara live map"));
   const std::vector<pid_t> children = list_children(first_run_pid);
-  ASSERT_EQ(children.size(), 9U);  // With the console and a voice server.
+  ASSERT_EQ(children.size(), 10U);  // With the console, a voice server and the backup.
 
   ::kill(children.front(), SIGKILL);
   commands_.wait_for_output(first_run_pid, "ended by signal 9; restarting it");

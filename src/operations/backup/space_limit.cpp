@@ -1,0 +1,102 @@
+#include "operations/backup/space_limit.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "operations/backup/backup_file.h"
+#include "storage/files.h"
+
+namespace nimbara::backup {
+namespace {
+
+// After the removal of a chain, the others still take three quarters of the limit.
+constexpr std::uint64_t target_chain_count = 4;
+
+bool is_intact_full_file(storage::FileSystem& file_system, const storage::Path& path) try {
+  return BackupReader(file_system, path).get_manifest().is_full();
+} catch (const std::runtime_error&) {
+  return false;  // `verify-backup` and the pruning by age report the file.
+}
+
+}  // namespace
+
+std::uint64_t read_available_byte_count(const storage::Path& directory) {
+  return std::filesystem::space(directory).available;
+}
+
+SpaceLimiter::SpaceLimiter(storage::FileSystem& file_system, storage::Path directory,
+                           SpaceLimits limits, SpaceReader read_available)
+    : file_system_(file_system),
+      directory_(std::move(directory)),
+      limits_(limits),
+      read_available_(std::move(read_available)) {}
+
+void SpaceLimiter::read_directory() {
+  chains_.clear();
+  byte_count_ = 0;
+  for (const auto number : storage::list_numbered_files(file_system_, directory_, backup_extension))
+    add_file(number, is_intact_full_file(file_system_, get_path(number)));
+}
+
+void SpaceLimiter::add_file(std::uint64_t number, bool is_full) {
+  std::error_code error;
+  const std::uint64_t byte_count = std::filesystem::file_size(get_path(number), error);
+  if (error) return;
+  if (is_full || chains_.empty()) chains_.push_back({.full_byte_count = is_full ? byte_count : 0});
+  chains_.back().numbers.push_back(number);
+  chains_.back().byte_count += byte_count;
+  byte_count_ += byte_count;
+}
+
+// Full files never take more than half of the written bytes, however low the limit is.
+bool SpaceLimiter::needs_full_file() const {
+  if (chains_.empty()) return false;
+  const Chain& chain = chains_.back();
+  return chain.byte_count >=
+         std::max(limits_.max_byte_count / target_chain_count, 2 * chain.full_byte_count);
+}
+
+std::uint64_t SpaceLimiter::get_full_byte_count() const {
+  return chains_.empty() ? 0 : chains_.back().full_byte_count;
+}
+
+bool SpaceLimiter::make_room(std::uint64_t file_byte_count, std::uint64_t temporary_byte_count) {
+  const std::uint64_t needed_byte_count =
+      limits_.min_free_byte_count + file_byte_count + temporary_byte_count;
+  while (chains_.size() > 1 && byte_count_ + file_byte_count > limits_.max_byte_count)
+    remove_oldest_chain();
+  if (limits_.min_free_byte_count == 0) return true;
+  while (read_available_(directory_) < needed_byte_count) {
+    // A removal that can't end the shortage would only lose restorable times.
+    if (chains_.size() <= 1 ||
+        read_available_(directory_) + byte_count_ - chains_.back().byte_count < needed_byte_count) {
+      return false;
+    }
+    remove_oldest_chain();
+  }
+  return true;
+}
+
+std::string SpaceLimiter::describe_shortage(std::uint64_t byte_count) const {
+  return fmt::format("the volume of {} lacks {} MB beyond min_free_size, which is {} MB",
+                     directory_.string(), (byte_count + 999'999) / 1'000'000,
+                     limits_.min_free_byte_count / 1'000'000);
+}
+
+storage::Path SpaceLimiter::get_path(std::uint64_t number) const {
+  return storage::make_numbered_path(directory_, number, backup_extension);
+}
+
+void SpaceLimiter::remove_oldest_chain() {
+  const Chain& chain = chains_.front();
+  // Newest first, so that an interruption leaves a chain that starts with its full file.
+  for (const std::uint64_t number : chain.numbers | std::views::reverse)
+    std::filesystem::remove(get_path(number));
+  spdlog::info("removed the oldest {} files, with {} bytes, for max_size or min_free_size",
+               chain.numbers.size(), chain.byte_count);
+  byte_count_ -= chain.byte_count;
+  chains_.pop_front();
+}
+
+}  // namespace nimbara::backup
