@@ -49,3 +49,28 @@ A socket buffer holds 64 KiB, which is 18 s of one speaker, so the length of the
 every tenth message instead. In the other direction, the first plan was to keep only a speaker's newest frames. That still plays the end of
 what was said seconds ago, so each message has its sender's clock. The same filter drops the backlog of a paused server and of a link
 between servers.
+
+## Measurements
+
+`voice_benchmark` ran on 3 to 6 vCPUs that it shared with compilers. [performance.md](../docs/performance.md#voice) has the main figures.
+
+| Run, with 100 speakers in a square of 60 m | Within 200 ms | p50; p99, ms | Cores |
+|---|---|---|---|
+| 200 players, 80 ms, no loss | 100% | 97; 126 | 0.19 |
+| The same with 1% loss and BBR | 98.3% | 97; 208 | 0.21 |
+| The same with Reno | 97.6% | 99; 218 | 0.19 |
+| 400 players, 80 ms, 1% loss, one server; the load generator, the link and the city share two CPUs | **96.0%** | 109; 241 | 0.32 |
+| The same with two servers, and four CPUs for the rest; three runs | 97.3, 97.8, 97.2% | 99-103; 215-222 | 0.39-0.42 |
+| 1,000 players on loopback, one server; two runs | 99.8, 100% | 34-41; 92-139 | 0.62-0.74 |
+
+TCP repairs a loss in about 120 ms: the next segment follows after 20 ms, and its acknowledgement and a reordering window take the rest. On top of 97 ms,
+that makes one or two frames late for each loss on either leg. So about 98% is the limit of this transport, and 99% needs datagrams or a second
+connection. WebTransport was not built, because the required 97% is met, if narrowly. CUBIC, which is Debian's default, was not
+measured: this machine permits only BBR and Reno in a network namespace. It has no netem either, so the benchmark reflects packets through a TUN device.
+
+With 1,000 listeners, a server spends 54% of its time in the kernel, which on loopback includes the receiver's TCP, and 18% in OpenSSL. That
+is 12 to 15 µs for each message, of which choosing the speakers is a few percent. So the cost follows the listeners, and hardly the frames.
+A leader's scan of those 1,000 characters took about 0.14 ms, from only 11 samples of a profile.
+
+After a kill, the gap of 0.86 s has four round trips for the new connection, and 100 TLS handshakes at once on a shared CPU. A pause adds the
+timeout of 0.6 s. The goal of 0.5 s needs a standby connection, and for a pause more frequent heartbeats.
