@@ -40,6 +40,9 @@ void InputForwarder::forward_inputs(const Object& character, std::uint64_t login
   const bool needs_excuse = now < excuse_end_time_ && queue_.has_report();
   if (needs_excuse) excuse_end_time_ = Instant::min();
   if (now >= keep_alive_time_ || needs_excuse) {
+    // The one after expire_requests also makes the resent move urgent.
+    if (!needs_excuse && keep_alive_time_ != Instant::min())
+      context_.feeds.links.record_periodic_input(lookup_.get_shard());
     keep_alive_time_ = now + GatewayTiming::keep_alive_interval;
     writer.add_input().mutable_keep_alive()->set_is_resumption(needs_excuse);
   }

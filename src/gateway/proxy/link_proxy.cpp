@@ -44,7 +44,7 @@ bool LinkProxy::take_messages(UpstreamBatch& batch) {
   return std::exchange(has_urgent_message_, false) ||
          std::ranges::any_of(batch.shards, [&](const auto& entry) {
            const proto::Inputs& inputs = entry.second.inputs;
-           return !inputs.inputs().empty() ||
+           return inputs.inputs_size() > entry.second.periodic_input_count ||
                   (!inputs.moves().empty() &&
                    get_feed(entry.first).move_deadlines.is_overdue(environment_.get_time()));
          });

@@ -47,6 +47,8 @@ class LinkProxy {
   void send_request(ShardId shard, proto::ToReplica message);
   // The result is valid until take_messages.
   [[nodiscard]] proto::Inputs& get_inputs(ShardId shard) { return shards_[shard].inputs; }
+  // One of those inputs may wait for the moves.
+  void record_periodic_input(ShardId shard) { ++shards_[shard].periodic_input_count; }
   // Makes the shard's confirmed_time reach `time` as soon as possible.
   void request_confirmation(ShardId shard, Instant time);
   // Moves the unsent messages to `batch`. Returns whether any must not wait for the next send time

@@ -30,6 +30,7 @@ struct UpstreamBatch {
     Instant confirmation_time;  // For LogMonitor::request_confirmation.
     std::vector<proto::ToReplica> requests;
     proto::Inputs inputs;
+    int periodic_input_count = 0;  // As for InputSchedule::add_periodic_inputs.
   };
 
   std::size_t worker_index = 0;

@@ -81,6 +81,7 @@ void Gateway::Server::handle_batch(UpstreamBatch& batch, Instant now) {
     *inputs.mutable_moves() += messages.inputs.moves();
     for (proto::Input& input : *messages.inputs.mutable_inputs())
       *inputs.add_inputs() = std::move(input);
+    feed.input_schedule.add_periodic_inputs(messages.periodic_input_count);
   }
 }
 

@@ -21,10 +21,12 @@ bool InputSchedule::try_start_send(proto::Inputs& inputs, Instant now) {
   if (!deadlines_.is_empty()) send_time_ = deadlines_.get_send_time(now);
   // Only the deadline itself remains, and a late wake-up would miss it.
   are_moves_due = are_moves_due || deadlines_.is_overdue(send_time_);
-  if (inputs.inputs().empty() &&
-      (inputs.moves().empty() || !(are_moves_due || is_request_due(now)))) {
+  const bool is_empty = inputs.inputs().empty() && inputs.moves().empty();
+  if (inputs.inputs_size() <= periodic_input_count_ &&
+      (is_empty || !(are_moves_due || is_request_due(now)))) {
     return false;
   }
+  periodic_input_count_ = 0;
   if (!is_request_due(now)) return true;
   deadline_requests_.add_request(0);
   std::ignore = deadline_requests_.take_due_requests(now);

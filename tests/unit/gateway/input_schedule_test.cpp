@@ -50,6 +50,15 @@ TEST_F(InputScheduleTest, MovesWaitUntilShortlyBeforeTheDeadline) {
   EXPECT_EQ(send_inputs(53ms), 88ms);
 }
 
+TEST_F(InputScheduleTest, OnlyPeriodicInputsWaitForTheMoves) {
+  add_deadline(-50ms);
+  inputs.add_inputs()->mutable_keep_alive();
+  schedule.add_periodic_inputs(1);
+  EXPECT_FALSE(schedule.try_start_send(inputs, origin + 7ms));
+  EXPECT_TRUE(schedule.try_start_send(inputs, origin + 38ms));
+  EXPECT_TRUE(schedule.try_start_send(inputs, origin + 39ms));
+}
+
 TEST_F(InputScheduleTest, LateWakeUpSendsTheMoves) {
   add_deadline(0ms);
   EXPECT_FALSE(schedule.try_start_send(inputs, origin + 39ms));

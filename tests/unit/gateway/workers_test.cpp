@@ -216,7 +216,7 @@ TEST_F(GatewayWorkersTest, MovesOfAllWorkersAndTheProbeShareThreeMessagesPerSlot
     });
     cluster_.run_for(fake_slot_duration / players_.size());
   }
-  // The others are keep-alives and requests for deadlines.
+  // The others are requests for deadlines.
   EXPECT_LE(get_log().message_counts[proto::ToReplica::kInputs], 3 * slot_count + 50);
   EXPECT_LE(get_log().message_counts[proto::ToReplica::kSubscribe], slot_count / 20);
   EXPECT_EQ(report_health().unready_reason, "");
