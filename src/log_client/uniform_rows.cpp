@@ -63,6 +63,8 @@ void UniformRows::admit_rows(ClockIndex clock, const FeedSlice& slice,
   if (has_many_changes(slice)) return;
   Block& block = blocks_[clock];
   if (block.revision != slice.revision) replace_rows(clock, slice);
+  memberships_.resize(store_.get_element_count());
+  is_member_.resize(store_.get_element_count());
   const std::uint32_t step_count = clocks_[clock].step_count;
   std::uint32_t safe_step_count = indexes.empty() ? 0 : UINT32_MAX;
   for (std::size_t position = 0; position < indexes.size(); ++position) {
@@ -72,7 +74,7 @@ void UniformRows::admit_rows(ClockIndex clock, const FeedSlice& slice,
     if (index != absent_object_index && get_membership(index).clock == no_clock) {
       if (const std::uint32_t count = policy_.count_uniform_steps(index); count > 0) {
         row = {row.id, index, step_count + count};
-        if (index >= memberships_.size()) memberships_.resize(store_.get_element_count());
+        is_member_[index] = true;
         memberships_[index] = {clock, step_count};
         ++block.member_count;
       }
@@ -138,8 +140,9 @@ void UniformRows::release_row(ClockIndex clock, Row& row) {
   if (index == absent_object_index) return;
   --blocks_[clock].member_count;
   blocks_[clock].safe_step_count = 0;
-  const auto step_count = static_cast<std::int32_t>(
-      clocks_[clock].step_count - std::exchange(memberships_[index], {}).step_count);
+  is_member_[index] = false;
+  const auto step_count =
+      static_cast<std::int32_t>(clocks_[clock].step_count - memberships_[index].step_count);
   Object& object = store_.get_elements()[index];
   const auto [x, y, z] = object.pose.velocity;
   object.pose.position =

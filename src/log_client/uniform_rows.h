@@ -60,7 +60,7 @@ class UniformRows {
   void release_source(ShardId source);
 
   [[nodiscard]] Membership get_membership(ObjectIndex index) const {
-    return index < memberships_.size() ? memberships_[index] : Membership{};
+    return index < is_member_.size() && is_member_[index] ? memberships_[index] : Membership{};
   }
   [[nodiscard]] std::span<const SliceClock> get_clocks() const { return clocks_; }
 
@@ -90,8 +90,10 @@ class UniformRows {
   // Both by ClockIndex.
   std::vector<SliceClock> clocks_;
   std::vector<Block> blocks_;
-  std::vector<Membership> memberships_;  // By ObjectIndex.
-  std::vector<Row> new_rows_;            // The buffer of replace_rows.
+  // Both by ObjectIndex. The flags stay in the cache, for the rows that take every step singly.
+  std::vector<bool> is_member_;
+  std::vector<Membership> memberships_;
+  std::vector<Row> new_rows_;  // The buffer of replace_rows.
 };
 
 }  // namespace nimbara

@@ -140,7 +140,10 @@ bool FramePublisher::needs_round(const Round& round) const {
 void FramePublisher::prefetch_frame(PrefetchStage stage, bool has_tile_updates) const {
   if (character_index_ == absent_object_index) return;
   const ObjectTable& store = context_.feeds.world.get_store();
-  if (stage == PrefetchStage::tables) store.prefetch_pointer(character_index_);
+  if (stage == PrefetchStage::tables) {
+    store.prefetch_pointer(character_index_);
+    __builtin_prefetch(&context_.feeds.world.get_version().placements[character_index_]);
+  }
   if (stage == PrefetchStage::headers) store.prefetch_element(character_index_);
   if (stage == PrefetchStage::contents) {
     const proto::ObjectData* data = store.get_element(character_index_).data.get();

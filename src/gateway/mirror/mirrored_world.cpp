@@ -76,7 +76,6 @@ void MirroredWorld::renew_records() {
     ObjectRecord& record = *records_[index];
     record.last_partition = last_partitions_[index];
     record.has_steps = objects_with_steps_.contains(index);
-    record.placement = tiles_.get_placement(index);
     record.history = histories_[index];
     record.client_data = field_filter_.get_filtered_data(object);
     record.held_ids.assign(held_ids.begin(), held_ids.end());
@@ -104,6 +103,9 @@ void MirroredWorld::copy_changes(const WorldChanges& changes, WorldVersion& vers
   changes.tiles.visit_indexes(
       [&](TileIndex index) { __builtin_prefetch(version.tiles[index].get()); });
   changes.tiles.visit_indexes([&](TileIndex index) { version.tiles[index] = tiles[index]; });
+  version.placements.resize(records_.size());
+  changes.placements.visit_indexes(
+      [&](ObjectIndex index) { version.placements[index] = tiles_.get_placement(index); });
   version.clocks.assign(uniform_rows_.get_clocks().begin(), uniform_rows_.get_clocks().end());
   if (changes.has_tile_directory) version.tile_directory = tiles_.get_directory();
   version.new_tiles = tiles_.get_new_tiles();

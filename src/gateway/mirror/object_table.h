@@ -1,13 +1,15 @@
 // The objects of one version of the mirror, at the indexes that they have in its ObjectStore.
 #pragma once
 
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <span>
 #include <vector>
 
 #include "core/check.h"
 #include "core/prefetch.h"
-#include "gateway/mirror/tile.h"
 #include "gateway/mirror/world_changes.h"
+#include "objects/object_store.h"
 
 namespace nimbara::gateway {
 
@@ -33,7 +35,6 @@ struct ObjectRecord : Object, boost::intrusive_ref_counter<ObjectRecord> {
   // False for an NPC without a holder topic. Unless it is in a group or has departed, only its tile
   // has its steps.
   bool has_steps = false;
-  TilePlacement placement;
   ObjectHistory history;
   std::shared_ptr<const proto::ObjectData> client_data;  // As FieldFilter::get_filtered_data.
   std::vector<ObjectId> held_ids;

@@ -29,12 +29,55 @@ std::vector<TileMember>& edit_members(TileContent& tile) {
 }  // namespace
 
 [[gnu::always_inline]] inline TileContent& TileTable::edit_tile(TileIndex index) {
-  boost::intrusive_ptr<TileContent>& tile = tiles_[index];
-  if (tile->use_count() > 1) {
-    tile = new TileContent(*tile);
+  if (!changes_.tiles.contains(index)) {
     changes_.tiles.insert_index(index);
+    copy_tile(index);
   }
-  return *tile;
+  return *tiles_[index];
+}
+
+// A former content mostly has the same member list and enough capacity, so its reuse costs neither
+// an allocation nor an atomic counter.
+void TileTable::copy_tile(TileIndex index) {
+  auto& [older, newer] = former_contents_[index];
+  const TileContent& source = *tiles_[index];
+  if (older == nullptr || older->use_count() > 1) {
+    older = new TileContent(source);
+  } else {
+    older->key = source.key;
+    older->states = source.states;
+    if (older->member_list != source.member_list) older->member_list = source.member_list;
+    older->removal_round = source.removal_round;
+    older->object_count = source.object_count;
+    older->first_unused_element = source.first_unused_element;
+  }
+  older.swap(newer);
+  newer.swap(tiles_[index]);
+}
+
+// Each pass reads what the previous one has loaded.
+void TileTable::copy_stepped_tiles() {
+  copied_indexes_.clear();
+  for (const ObjectIndex object : stepped_indexes_) {
+    const TileIndex index = get_placement(object).tile;
+    if (index == absent_tile_index || changes_.tiles.contains(index)) continue;
+    changes_.tiles.insert_index(index);
+    copied_indexes_.push_back(index);
+    __builtin_prefetch(&former_contents_[index]);
+    prefetch_range(std::span(tiles_[index].get(), 1));
+  }
+  for (const TileIndex index : copied_indexes_) {
+    if (const auto& older = former_contents_[index].front())
+      prefetch_range(std::span(older.get(), 1));
+  }
+  for (std::size_t position = 0; position < copied_indexes_.size(); ++position) {
+    if (position + 2 < copied_indexes_.size()) {
+      const TileIndex next = copied_indexes_[position + 2];
+      prefetch_range(tiles_[next]->states);
+      if (const auto& older = former_contents_[next].front()) prefetch_range(older->states);
+    }
+    copy_tile(copied_indexes_[position]);
+  }
 }
 
 std::uint32_t TileTable::count_uniform_steps(const Object& object) {
@@ -65,23 +108,13 @@ void TileTable::record_steps(std::span<const ObjectIndex> indexes, Slot slot) {
 }
 
 void TileTable::flush_steps() {
-  constexpr std::size_t prefetch_distance = 16;
-  const std::span<const ObjectIndex> indexes = stepped_indexes_;
+  copy_stepped_tiles();
   const std::span<const Object> objects = store_.get_elements();
   const std::uint32_t stamp = ElementState::make_step_stamp(step_slot_, period_);
-  for (const ObjectIndex index : indexes) {
-    if (const TileIndex tile = get_placement(index).tile; tile != absent_tile_index)
-      __builtin_prefetch(tiles_[tile].get());
-  }
-  for (std::size_t position = 0; position < indexes.size(); ++position) {
-    if (position + prefetch_distance < indexes.size()) {
-      const auto [tile, element] = get_placement(indexes[position + prefetch_distance]);
-      if (tile != absent_tile_index) prefetch_range(std::span(&tiles_[tile]->states[element], 1));
-    }
-    const ObjectIndex index = indexes[position];
+  for (const ObjectIndex index : stepped_indexes_) {
     const auto [tile_index, element] = get_placement(index);
     if (tile_index == absent_tile_index) continue;
-    TileContent& tile = edit_tile(tile_index);
+    TileContent& tile = *tiles_[tile_index];
     const Object& object = objects[index];
     // No step lowers a counter, so if its high bits are 0, they were 0 before.
     const bool has_high_bits = to_number(object.tick) > UINT32_MAX;
@@ -139,6 +172,7 @@ TileIndex TileTable::open_tile(const TileKey& key) {
   if (unused_indexes_.empty()) {
     unused_indexes_.push_back(tiles_.size());
     tiles_.emplace_back();
+    former_contents_.emplace_back();
   }
   index = unused_indexes_.back();
   unused_indexes_.pop_back();
@@ -199,14 +233,14 @@ void TileTable::occupy_element(TileIndex tile_index, TileMember member) {
   tile.states[element].set_member(member.serial_number, !member.details->links().empty());
   copy_state(member.index, tile.states[element]);
   placements_[member.index].placement = {tile_index, element};
-  changes_.changed_objects.insert_index(member.index);
+  changes_.placements.insert_index(member.index);
   members[element] = std::move(member);
   ++tile.object_count;
 }
 
 TileMember TileTable::vacate_element(ObjectIndex index) {
   const auto [tile_index, element] = std::exchange(placements_[index].placement, {});
-  changes_.changed_objects.insert_index(index);
+  changes_.placements.insert_index(index);
   TileContent& tile = edit_tile(tile_index);
   std::vector<TileMember>& members = edit_members(tile);
   TileMember member = std::exchange(members[element], {});

@@ -9,7 +9,7 @@ namespace nimbara::gateway {
 
 class TileTable {
  public:
-  // It adds its own changes to `changes`.
+  // It adds its own changes to `changes`, which the caller clears with each version.
   TileTable(const ObjectStore& store, const UniformRows& uniform_rows,
             const FieldFilter& field_filter, WorldChanges& changes)
       : store_(store),
@@ -59,6 +59,9 @@ class TileTable {
 
   [[nodiscard]] TileIndex open_tile(const TileKey& key);
   [[nodiscard]] TileContent& edit_tile(TileIndex index);
+  // Replaces a content that versions share by a copy.
+  void copy_tile(TileIndex index);
+  void copy_stepped_tiles();
   void place_object(ObjectIndex index);
   // Returns false if no row can describe the object's change.
   [[nodiscard]] bool update_member(ObjectIndex index);
@@ -75,8 +78,11 @@ class TileTable {
   WorldChanges& changes_;
   TileDirectory directory_;
   std::vector<boost::intrusive_ptr<TileContent>> tiles_;
+  // By TileIndex, the older one first. The two latest versions normally have only the newer one.
+  std::vector<std::array<boost::intrusive_ptr<TileContent>, 2>> former_contents_;
   std::vector<TileIndex> unused_indexes_;
-  std::vector<PlacedObject> placements_;  // By ObjectIndex.
+  std::vector<TileIndex> copied_indexes_;  // The buffer of copy_stepped_tiles.
+  std::vector<PlacedObject> placements_;   // By ObjectIndex.
   std::vector<ObjectIndex> changed_indexes_;
   std::vector<ObjectIndex> stepped_indexes_;  // Since flush_steps.
   Slot step_slot_{};

@@ -43,6 +43,7 @@ struct WorldChanges {
   void add_changes(const WorldChanges& other) {
     moved_objects.insert_indexes(other.moved_objects);
     changed_objects.insert_indexes(other.changed_objects);
+    placements.insert_indexes(other.placements);
     doors.insert_indexes(other.doors);
     tiles.insert_indexes(other.tiles);
     has_tile_directory |= other.has_tile_directory;
@@ -52,7 +53,8 @@ struct WorldChanges {
 
   IndexSet moved_objects;  // Only their pose, tick, posture, move sequence and partition.
   IndexSet changed_objects;
-  IndexSet doors;  // The changed objects that are or were doors.
+  IndexSet placements;  // By ObjectIndex.
+  IndexSet doors;       // The changed objects that are or were doors.
   IndexSet tiles;
   bool has_tile_directory = false;
   bool has_groups = false;

@@ -22,6 +22,7 @@ struct WorldVersion {
   ObjectTable store;
   OriginTable origins;
   std::vector<boost::intrusive_ptr<const TileContent>> tiles;  // By TileIndex.
+  std::vector<TilePlacement> placements;                       // By ObjectIndex.
   std::vector<SliceClock> clocks;                              // For StoredState::evaluate_state.
   TileDirectory tile_directory;
   std::vector<NewTile> new_tiles;  // Those of the last max_period_count periods, oldest first.

@@ -71,7 +71,7 @@ class TileProxy {
   [[nodiscard]] bool has_postures() const { return version_->has_postures; }
   [[nodiscard]] const std::vector<NewTile>& get_new_tiles() const { return version_->new_tiles; }
   [[nodiscard]] TileLocation get_location(ObjectIndex index) {
-    const auto [tile, element] = version_->store.get_element(index).placement;
+    const auto [tile, element] = version_->placements[index];
     return {tile == absent_tile_index ? nullptr : &open_tile(tile), element};
   }
   [[nodiscard]] TileLocation find_location(ObjectId id) {

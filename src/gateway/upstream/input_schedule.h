@@ -6,7 +6,8 @@
 
 namespace nimbara::gateway {
 
-// Moves and periodic inputs wait for the send times of MoveDeadlines. Any other input is due at once.
+// Moves and periodic inputs wait for the send times of MoveDeadlines. Any other input is due at
+// once.
 class InputSchedule {
  public:
   void add_deadline(const proto::MoveDeadline& deadline);

@@ -45,6 +45,7 @@ class TiledMirror final : MirrorObserver, UniformRows::Policy {
       }
     }
     tiles_.end_period();
+    changes_ = {};
     return states;
   }
 
