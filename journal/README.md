@@ -103,6 +103,7 @@ The [manual](../docs) describes the present.
 - [Gateway threads](gateway-threads.md)
 - [Writer threads for frames](frame-writers.md)
 - [One mirror for a gateway's threads](gateway-workers.md)
+- [A mirror whose work follows the changes](uniform-rows.md)
 - [What a client costs a gateway](gateway-profile.md)
 - [Action notices](action-notices.md)
 - [When a gateway reads its players](player-reads.md)

@@ -108,3 +108,5 @@ were a step short. Handoffs need a catch-up only if commits are slow, which is w
 
 The remainder needs a handoff of about 35 ms or more. The object then has no version in one of the checker's rounds, which counts the source's step for it, and later counts its catch-up step too.
 In the 20 traced misses of that kind, the checker so counted one slot twice. It was not changed.
+
+With 10,000 players on separate machines (474e1142), `mid:late_step` then fell from 650,000 to 21,000. The completeness was 0.9988: 55% of the remaining misses had coalesced, and 37% were at gateway switches.
