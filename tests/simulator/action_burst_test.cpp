@@ -1,4 +1,5 @@
-// Many players' costly actions delay no cheap action by over 5 s, also if their handlers wait once.
+// Many players' costly actions delay no cheap action by over 1.5 s, also if their handlers wait
+// once.
 #include <ranges>
 
 #include "tests/simulator/open_loop_load.h"
@@ -71,23 +72,23 @@ class ActionBurstTest : public testing::Test {
 
 TEST_F(ActionBurstTest, BystanderSkipsAnsweredLookups) {
   start_city(100, 100ms);
-  EXPECT_LT(measure_bystander_wait("look_up_and_work", "nothing"), 5s);
+  EXPECT_LT(measure_bystander_wait("look_up_and_work", "nothing"), 1500ms);
 }
 
 TEST_F(ActionBurstTest, BystandersRerunSkipsAnsweredLookups) {
   start_city(100, 100ms);
-  EXPECT_LT(measure_bystander_wait("look_up_and_work", "look_up"), 5s);
+  EXPECT_LT(measure_bystander_wait("look_up_and_work", "look_up"), 1500ms);
 }
 
 TEST_F(ActionBurstTest, BurstWithCostlyFirstRunsIsServedWhole) {
   start_city(100, 50ms);
-  EXPECT_LT(measure_bystander_wait("work_and_look_up", "nothing"), 5s);
+  EXPECT_LT(measure_bystander_wait("work_and_look_up", "nothing"), 1500ms);
 }
 
 // The burst takes about 25 s, and a job times out 20 s after its first run.
 TEST_F(ActionBurstTest, BurstWithSeveralLookupsIsServedWhole) {
   start_city(100, 150ms);
-  EXPECT_LT(measure_bystander_wait("look_up_often", "nothing"), 5s);
+  EXPECT_LT(measure_bystander_wait("look_up_often", "nothing"), 1500ms);
 }
 
 // The node can finish 150 of the 450 actions, and must not spend its time on first runs alone.
@@ -101,13 +102,13 @@ TEST_F(ActionBurstTest, OverloadWithCostlyFirstRunsStillFinishesActions) {
 
 TEST_F(ActionBurstTest, PrivilegedBystanderSkipsTheQueue) {
   start_city(100, 100ms, /*is_bystander_privileged=*/true);
-  EXPECT_LT(measure_bystander_wait("work", "nothing"), 5s);
+  EXPECT_LT(measure_bystander_wait("work", "nothing"), 1500ms);
 }
 
 // In the last third of these 30 s, each action of the burst needs less than an equal share.
 TEST_F(ActionBurstTest, BystanderSkipsTheEndOfALongBurst) {
   start_city(100, 300ms);
-  EXPECT_LT(measure_bystander_wait("work", "nothing"), 5s);
+  EXPECT_LT(measure_bystander_wait("work", "nothing"), 1500ms);
 }
 
 // The burst has 90 s of work.
