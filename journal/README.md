@@ -82,6 +82,8 @@ The [manual](../docs) describes the present.
 - [Requests that are sent once](send-once.md)
 - [Overload slows the clock](overload-control.md)
 - [A backlog of actions slows the clock before any is refused](action-overload.md)
+- [One fair queue per node](admission.md)
+- [One ranking for a shard's leader](leader-ranking.md)
 - [Restarting every process, and losing a site](restarts-and-sites.md)
 
 ## Districts

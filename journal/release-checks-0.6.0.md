@@ -28,7 +28,7 @@ actions did not clear within 60 s. The log shows no hang: each of the 40 players
 The short audit of four shards had ended alike at df7cdcbc, at a load average of 150.
 
 With only two kills of a node and a pause of a majority, that seed passed on less busy CPUs, at 6e488811 and at ee7b0b4e. The longest waits were 2.9 s and 2.0 s.
-So the cause may be [the overload that is not shed](bugs/open-overload-with-distant-objects.md), which was not confirmed.
+So the cause may be [the overload that is not shed](bugs/overload-with-distant-objects.md), which was not confirmed.
 
 ## Programs of 0.5.0
 

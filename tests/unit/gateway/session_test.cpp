@@ -122,9 +122,9 @@ TEST_F(SessionTest, ResendsDroppedActionsAtOnce) {
 
 // The connection to the leader stays open, and its queue exceeds the limit of 4 MiB.
 TEST_F(SessionTest, ResendsTheActionsThatABacklogToTheLeaderHasDropped) {
-  std::vector<const Player*> senders;
-  for (int index = 0; index < 6; ++index)
-    senders.push_back(&log_in(fmt::format("sender{}", index)));
+  std::array<const Player*, 6> senders{};
+  for (std::size_t index = 0; index < senders.size(); ++index)
+    senders.at(index) = &log_in(fmt::format("sender{}", index));
   const Player& player = log_in("ada");
   cluster_.get_network().block(get_active_gateway(player), log_host_);
   for (const Player* sender : senders) {
