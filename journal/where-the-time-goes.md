@@ -231,3 +231,8 @@ of 3.4 ms, and 10.5 at the p99. So workers that wake together probably share a C
 
 **Question.** The replicas (86d72fcb) and the gateways (a77bd7c6) no longer visit a row that keeps its velocity, and a node saves its transactions before a catch-up step (a194c845). Do 10,000
 players pass now, and what limits them next? The series is 474e1142 on one shard and on four, with seeds 9601 and 9602, on new machines of the same sizes.
+
+## One placement controller
+
+**Question.** Do 10,000 players pass once one controller places the clients, and takes them off machines with stolen CPU time? The series is 9b91e50e on one shard and on four, with seeds 9603 and 9604,
+on new machines of the same sizes.
