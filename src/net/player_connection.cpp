@@ -154,7 +154,7 @@ class PlayerConnection final : public Connection, public PolledSocket, private F
   }
 
   void prefetch_state() const override {
-    prefetch_range(this, this + 1);
+    prefetch_range(std::span(this, 1));
     state_hint_.prefetch_state();
     prefetch_range(handler_state_);
   }

@@ -147,7 +147,7 @@ void FramePublisher::prefetch_frame(PrefetchStage stage, bool has_tile_updates) 
   if (stage == PrefetchStage::headers) store.prefetch_element(character_index_);
   if (stage == PrefetchStage::contents) {
     const proto::ObjectData* data = store.get_element(character_index_).data.get();
-    if (data != nullptr) prefetch_range(data, data + 1);
+    if (data != nullptr) prefetch_range(std::span(data, 1));
   }
   view_.prefetch_tiles(stage, has_tile_updates);
 }
