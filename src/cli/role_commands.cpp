@@ -231,6 +231,7 @@ void run_gateway(const GatewayArguments& arguments) {
                         std::make_shared<net::TokenSecretWatcher>(
                             arguments.access.credentials_directory, credentials.token_secret));
   }
+  StealMeter steal_meter;
   const auto download_catalog = std::make_shared<DownloadCatalog>();
   download_catalog->replace_files(DownloadCatalog::Group::game_page,
                                   make_game_page_files(page_options));
@@ -264,9 +265,7 @@ void run_gateway(const GatewayArguments& arguments) {
           .other_shards = other_shards,
           .get_token_secret = get_token_secret,
           .get_token_keys = watch_token_keys(arguments),
-          .measure_stolen_share = [meter = StealMeter()]() mutable {
-            return meter.measure_stolen_share();
-          }});
+          .measure_stolen_share = [&steal_meter] { return steal_meter.measure_stolen_share(); }});
 }
 
 void run_voice(const VoiceArguments& arguments) {

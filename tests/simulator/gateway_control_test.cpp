@@ -192,9 +192,9 @@ INSTANTIATE_TEST_SUITE_P(Faults, EvacuationTest,
 TEST(GatewayControlTest, SlowGatewayLosesItsClientsWithinTwoSecondsWhileShardZeroIsDown) {
   for (const bool is_advertised : {false, true}) {
     WorldBuilder builder(/*side_m=*/4'000);
-    std::vector<ObjectId> characters;
+    std::vector<ObjectId> characters(12);
     for (int index = 0; index < 12; ++index)
-      characters.push_back(builder.add_character(make_pose(3'500 + index, 3'500), 0));
+      characters[index] = builder.add_character(make_pose(3'500 + index, 3'500), 0);
     proto::CreateWorld world = builder.get_world();
     define_districts(*world.mutable_definition(), /*shard_count=*/2);
     assign_first_shards(world);
