@@ -84,6 +84,7 @@ void Eraser::run_passes(const std::stop_token& stop) {
   std::size_t previous_target_count = SIZE_MAX;
   while (sleep_for(min_pass_interval, stop)) {
     const bool is_primary = operations_.get_term() != 0;
+    if (!is_primary && operations_.get_other_primary().empty()) continue;  // It is starting.
     if (is_primary) {
       start_marked_erasures();
       review_completed_erasures();
