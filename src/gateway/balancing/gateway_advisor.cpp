@@ -18,7 +18,7 @@ constexpr std::int32_t hysteresis = 192 * quanta_per_meter;
 constexpr std::size_t max_advised_address_count = 4;
 constexpr std::size_t min_moves_per_pass = 4;
 constexpr std::size_t sessions_per_move = 32;
-constexpr Duration evacuation_spread = 300ms;  // Spares the standbys a burst of first frames.
+constexpr Duration evacuation_spread = 100ms;  // Spares the standbys a burst of first frames.
 constexpr Duration departure_period = 1s;
 
 // Every gateway must compute the same value, so no library's unspecified hash will do.

@@ -202,7 +202,13 @@ void Worker::check_timers(Instant now) {
   context_.load.delays.set_main_cpu_share(exchange_.main_cpu_share);
   channel_.is_overloaded = context_.load.delays.is_overloaded();
   follow_token_secret();
-  if (now >= report_time_) {
+  // Waiting for the next report would delay an evacuation by up to report_interval. A gateway that
+  // its own load slows is not evacuated, and has no time for further reports.
+  constexpr Duration min_reported_rise = 2ms;
+  const Duration delay = sum_critical_delays();
+  if (now >= report_time_ ||
+      (delay >= reported_delay_ + min_reported_rise && !context_.load.delays.is_slowed_by_load())) {
+    reported_delay_ = delay;
     report_time_ = now + GatewayTiming::report_interval;
     connections_.check_limits(now);
     context_.feeds.trails.expire_trails(now);
@@ -222,6 +228,19 @@ void Worker::follow_token_secret() {
   if (secret == context_.options.token_secret) return;
   context_.options.token_secret = std::move(secret);
   shutdown_.close_all_connections("the gateway's token secret has changed");
+}
+
+// Returns the sum of the parts of the shards' delays that lie in the usual range of the leaders'
+// evacuation thresholds. So a delay that keeps rising causes only a few further reports.
+Duration Worker::sum_critical_delays() const {
+  constexpr Duration min_delay = 19ms;
+  constexpr Duration max_delay = 40ms;
+  Duration sum{};
+  for (const FeedStatus& feed : links_.get_feeds()) {
+    const Duration delay = context_.load.delays.get_delays(feed.shard).minimum;
+    sum += std::clamp(delay, min_delay, max_delay) - min_delay;
+  }
+  return sum;
 }
 
 void Worker::send_report() {

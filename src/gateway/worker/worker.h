@@ -44,6 +44,7 @@ class Worker final : public Process {
   void publish_status(Instant now);
   void check_timers(Instant now);
   void follow_token_secret();
+  [[nodiscard]] Duration sum_critical_delays() const;
   void send_report();
 
   WorkerExchange& exchange_;
@@ -60,6 +61,7 @@ class Worker final : public Process {
   bool has_yielded_round_ = false;  // The previous poll has returned with a suspended round.
   Instant timer_time_;
   Instant report_time_;
+  Duration reported_delay_{};  // sum_critical_delays at the latest report.
 };
 
 }  // namespace nimbara::gateway
