@@ -224,6 +224,14 @@ TEST(VoiceDistrictTest, VoiceSpansDistrictsAndSurvivesACrossing) {
   const Instant start_time = city.get_time();
   const Pose destination = make_pose(100, 900);
   city.send_action(city.get_player(ada), make_teleport_action(ada, destination));
+  // For longer than a scan interval, no shard has her.
+  city.wait_until("the seal", [&] { return !has_object(ada, make_pose(507, 100)); });
+  SimulatedHost& importer =
+      *city.find_leader(find_district(world.definition(), destination.position))->host;
+  importer.pause();
+  city.cluster.run_for(150ms);
+  ASSERT_FALSE(has_object(ada, destination));
+  importer.resume();
   city.wait_until("the crossing", [&] { return has_object(ada, destination); });
   EXPECT_THAT(city.measure_listeners(ada), ElementsAre(cy));
   EXPECT_LE(city.get_longest_gap(cy, ada, start_time), 45ms);
