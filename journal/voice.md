@@ -72,5 +72,8 @@ With 1,000 listeners, a server spends 54% of its time in the kernel, which on lo
 is 12 to 15 µs for each message, of which choosing the speakers is a few percent. So the cost follows the listeners, and hardly the frames.
 A leader's scan of those 1,000 characters took about 0.14 ms, from only 11 samples of a profile.
 
+On an idle machine, one server carried 2,000 listeners at 10 µs per message, and two servers needed 0.9 core for 1,000 each. That
+difference is not traced. A run with 10,000 players ended at that machine's limit of open files.
+
 After a kill, the gap of 0.86 s has four round trips for the new connection, and 100 TLS handshakes at once on a shared CPU. A pause adds the
 timeout of 0.6 s. The goal of 0.5 s needs a standby connection, and for a pause more frequent heartbeats.

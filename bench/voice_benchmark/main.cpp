@@ -49,6 +49,11 @@ int run_benchmark(int argument_count, char** arguments) {
 
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
+  // Each player has two connections to gateways, and one for voice.
+  if (const std::size_t count = 3 * options.player_count + 256; limit.rlim_max < count) {
+    throw std::runtime_error(
+        fmt::format("--players needs {} open files; the hard limit is {}", count, limit.rlim_max));
+  }
   limit.rlim_cur = limit.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &limit);
   const nlohmann::json result =
