@@ -133,18 +133,18 @@ void BaseLayer::write_updates(const FrameScope& scope, const FramePlan& plan) {
   settle_loose_objects(scope);
 }
 
-void BaseLayer::drop_other_instances(const FrameScope& scope) {
-  const auto is_foreign = [&](const Tile* tile) {
-    return tile != nullptr && tile->key.cell.instance != scope.instance;
+void BaseLayer::drop_distant_tiles(const FrameScope& scope) {
+  const auto is_distant = [&](const Tile* tile) {
+    return tile != nullptr && !scope.is_in_range(tile->key, tile_keep_margin);
   };
-  near_tiles_.erase(std::ranges::remove_if(near_tiles_, is_foreign, &NearTile::tile).begin(),
+  near_tiles_.erase(std::ranges::remove_if(near_tiles_, is_distant, &NearTile::tile).begin(),
                     near_tiles_.end());
   scope.workspace.updates.assign(tiles_.size(), {});
   for (std::uint32_t number = 0; number < tiles_.size(); ++number) {
-    if (is_foreign(tiles_[number].tile)) write_update(scope, number, /*known_ids=*/std::nullopt);
+    if (is_distant(tiles_[number].tile)) write_update(scope, number, /*known_ids=*/std::nullopt);
   }
   std::erase_if(loose_ids_, [&](ObjectId id) {
-    if (!is_foreign(table_.find_location(id).tile)) return false;
+    if (!is_distant(table_.find_location(id).tile)) return false;
     append_removal_section(id, scope.workspace.output);
     return true;
   });

@@ -71,8 +71,9 @@ class BaseLayer {
   void prefetch_tiles(PrefetchStage stage, bool has_tile_updates) const;
   // Adds and drops tiles, and writes the update of each.
   void write_updates(const FrameScope& scope, const FramePlan& plan);
-  // Drops the tiles and the loose objects of the other instances, for a frame without updates.
-  void drop_other_instances(const FrameScope& scope);
+  // Drops the tiles and the loose objects that a teleport has left behind, for a frame without
+  // updates.
+  void drop_distant_tiles(const FrameScope& scope);
   // The next two add tiles between two updates, with empty bases.
   void add_new_near_tiles(const FrameScope& scope);
   // Returns the tile's number, or nothing if the view lacks it and it is out of range.

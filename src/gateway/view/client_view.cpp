@@ -65,7 +65,7 @@ void ClientView::write_frame(ViewWorkspace& workspace, FramePlan plan, const Obj
     origin_ = {scope.instance, scope.center, policy_.definition_version};
     is_incomplete_ = false;
   } else if (!origin_) {
-    base_layer_.drop_other_instances(scope);
+    base_layer_.drop_distant_tiles(scope);
   }
   is_incomplete_ |= plan.may_lack_objects || !origin_;
   frame.set_is_view_incomplete(is_incomplete_);
