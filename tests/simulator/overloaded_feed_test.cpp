@@ -279,7 +279,12 @@ TEST_P(OverloadedFeedTest, ViewsAndPrivateStatesAreOnlyLate) {
   const std::uint64_t seed_count = read_environment_number("NIMBARA_OVERLOAD_SEED_COUNT", 3);
   std::size_t pause_count = 0;
   std::size_t switch_count = 0;
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+  const std::size_t min_switch_count = player_count * seed_count;
+  // Three seeds give about 50 to 190 switches, so further ones run until enough have been checked.
+  std::uint64_t run_count = 0;
+  for (; run_count < seed_count || (switch_count < min_switch_count && run_count < 2 * seed_count);
+       ++run_count) {
+    const std::uint64_t seed = first_seed + run_count;
     OverloadedRun run(seed, /*shard_count=*/GetParam(),
                       {.node_count = GetParam() + 2,
                        .gateway_count = 3,
@@ -292,8 +297,8 @@ TEST_P(OverloadedFeedTest, ViewsAndPrivateStatesAreOnlyLate) {
     pause_count += log.count_text("its updates pause");
     switch_count += run.get_switch_count();
   }
-  EXPECT_GE(pause_count, 5 * seed_count);
-  EXPECT_GE(switch_count, player_count * seed_count);
+  EXPECT_GE(pause_count, 5 * run_count);
+  EXPECT_GE(switch_count, min_switch_count);
   RecordProperty("pause_count", pause_count);
   RecordProperty("switch_count", switch_count);
 }
