@@ -24,15 +24,16 @@ async function enterInteriors({ players }) {
 async function runLoad({ seed, actionRate, durationMs }) {
   const random = new Random(seed + 1);
   const inputRate = actionRate + MOVE_RATE;
-  const report = { latenciesMs: [], refusedCount: 0, minClockRate: 1 };
+  const report = { latenciesMs: [], refusedCount: 0, minClockRate: 1, lagsMs: [] };
   const results = [];
   const sendAction = async (client, sendTimeMs) => {
+    report.lagsMs.push(performance.now() - sendTimeMs);
     const { code } = await client.actions.call("work");
     report.latenciesMs.push(performance.now() - sendTimeMs);
     report.refusedCount += code === "ok" ? 0 : 1;
     report.minClockRate = Math.min(report.minClockRate, client.clockRate);
   };
-  const startTimeMs = performance.now();
+  const [startTimeMs, startUsage] = [performance.now(), performance.eventLoopUtilization()];
   for (let timeMs = startTimeMs; timeMs < startTimeMs + durationMs; timeMs -= (1000 * Math.log(1 - random.drawFraction())) / (inputRate * clients.length)) {
     if (timeMs > performance.now()) await sleep(timeMs - performance.now());
     const client = clients[Math.floor(random.drawFraction() * clients.length)];
@@ -44,7 +45,7 @@ async function runLoad({ seed, actionRate, durationMs }) {
     }
   }
   await Promise.all(results);
-  return report;
+  return { ...report, utilization: performance.eventLoopUtilization(startUsage).utilization };
 }
 
 process.on("disconnect", () => process.exit(0));

@@ -11,7 +11,7 @@ import { SCALE, makeArray, measureOperation } from "./measurement.js";
 
 const INTERIOR_COUNT = 1000 * SCALE;
 const PROP_COUNT = 10;
-const PLAYER_COUNT_PER_PROCESS = Math.max(500, INTERIOR_COUNT / 4);
+const PLAYER_COUNT_PER_PROCESS = Math.max(250, INTERIOR_COUNT / 4);
 const SETTLING_MS = 4000;
 const LOAD_MS = 10_000;
 const { values: options } = parseArgs({
@@ -53,8 +53,11 @@ await sleep(SETTLING_MS);
 
 const reports = await measureOperation(cluster, `${INTERIOR_COUNT} interiors, ${options.spread ? "spread" : "equal"} coordinates`, () =>
   callWorkers((seed) => ({ seed, actionRate: Number(options["action-rate"]), durationMs: LOAD_MS })));
-const latenciesMs = reports.flatMap((report) => report.latenciesMs).sort((first, second) => first - second);
-const formatPercentile = (fraction) => latenciesMs[Math.floor(fraction * (latenciesMs.length - 1))].toFixed(0);
+const [latenciesMs, lagsMs] = ["latenciesMs", "lagsMs"].map((name) => reports.flatMap((report) => report[name]).sort((first, second) => first - second));
+const formatPercentile = (fraction, samples = latenciesMs) => samples[Math.floor(fraction * (samples.length - 1))].toFixed(0);
+// A latency includes the lag of its client's process, at the send and again at the result.
+console.log(`client processes: p99 of the send lag ${formatPercentile(0.99, lagsMs)} ms, ` +
+  `utilization ${reports.map(({ utilization }) => `${Math.round(100 * utilization)}%`).join(" ")}`);
 const { partitions } = await cluster.fetchStatus();
 console.log(`p50 ${formatPercentile(0.5)} ms, p99 ${formatPercentile(0.99)} ms, ` +
   `${reports.reduce((sum, { refusedCount }) => sum + refusedCount, 0)} of ${latenciesMs.length} refused, ` +
