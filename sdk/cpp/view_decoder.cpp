@@ -59,8 +59,12 @@ void ViewDecoder::update_retained_objects(const proto::Frame& frame,
     const std::vector<ObjectId>& links = table_.get_objects()[update.view_index].details->links;
     linked_ids.insert(links.begin(), links.end());
   }
+  const auto is_current = [&](ObjectId id) {
+    return table_.find_object(id) != nullptr && !table_.get_retained_ids().contains(id);
+  };
   const auto is_withheld = [&](const ViewObject& object) {
     return instance_ == previous_instance && !linked_ids.contains(object.id) &&
+           std::ranges::none_of(object.details->links, is_current) &&
            std::ranges::any_of(frame.withheld_areas(), [&](const proto::Rectangle& area) {
              return from_proto(area).contains(object.position);
            });

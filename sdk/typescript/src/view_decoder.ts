@@ -198,8 +198,10 @@ export class ViewDecoder {
     if (areas.length === 0 && this.#retainedStates.size === 0) return;
     // A group's members are never shown from different times.
     const linkedIds = new Set(this.#states.flatMap(({ details }) => details.links));
-    const isWithheld = ({ x, y, details }: ObjectState) => !linkedIds.has(details.id) && areas.some(({ minX, minY, maxX, maxY }) =>
-      x * QUANTA_PER_UNIT >= minX && x * QUANTA_PER_UNIT < maxX && y * QUANTA_PER_UNIT >= minY && y * QUANTA_PER_UNIT < maxY);
+    const updatedIds = new Set(this.#states.map(({ details }) => details.id));
+    const isWithheld = ({ x, y, details }: ObjectState) => !linkedIds.has(details.id) && !details.links.some((id) => updatedIds.has(id)) &&
+      areas.some(({ minX, minY, maxX, maxY }) =>
+        x * QUANTA_PER_UNIT >= minX && x * QUANTA_PER_UNIT < maxX && y * QUANTA_PER_UNIT >= minY && y * QUANTA_PER_UNIT < maxY);
     for (const state of this.#retainedStates) {
       if (this.#shownStates.get(state.details.id) !== state) this.#retainedStates.delete(state);
       else if (!isWithheld(state)) this.#leavingIds.add(state.details.id);

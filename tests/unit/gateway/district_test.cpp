@@ -657,6 +657,25 @@ TEST_F(DistrictTest, SwitchKeepsTheObjectsOfASilentShardUntilItAnswers) {
   EXPECT_EQ(player.removal_counts[prop], 0);
 }
 
+// The character has left its trailer, which is in the silent district's margin, during the switch.
+TEST_F(DistrictTest, SwitchKeepsNoObjectWithALinkToAShownOne) {
+  add_gateway();
+  add_gateway();
+  Player& player = log_in_at("a", make_pose(-5, 0), 0);
+  const ObjectId character = player.get_client().get_character();
+  const ObjectId trailer = get_log().add_object(proto::KIND_CONTAINER, make_pose(-6, 0));
+  get_log().link_objects(character, trailer);
+  cluster_.run_for(500ms);
+  ASSERT_NE(player.get_client().find_object(trailer), nullptr);
+  cluster_.get_network().isolate(*shard_hosts_[1]);
+  get_active_gateway(player).kill();
+  get_log().edit_object(character, [](Object&, proto::ObjectData& data) { data.clear_links(); });
+  get_log().delete_object(trailer);
+  cluster_.run_for(3s);
+  ASSERT_EQ(player.count_events(Event::switched), 1U);
+  EXPECT_EQ(player.get_client().find_object(trailer), nullptr);
+}
+
 // Groups cross one border back and forth, while each feed is delayed or restarted at random.
 class BorderCrossingTest : public DistrictFixture, public testing::WithParamInterface<int> {
  protected:
