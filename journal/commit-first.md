@@ -72,6 +72,8 @@ first gains nothing alone, because the queue then fills with repetitions.
 | 5 s after their import; only the last column has rows | 134 | 101 | 41 |
 
 A launch is therefore **not as cheap as a return**: it costs a round trip, a commit, and packing and unpacking the character.
+Later runs with 2,000 logins on busy CPUs gave 1.4 to 2.9 times the apply thread's time, and 1.1 to 1.8 times the p99, also in warm processes. In a profile, applying entries took 50 µs per launch and 22 per return.
+Two changes would remove most of that, and were not built: leaving a newly registered character unpacked for a while, and letting the index that a gateway knew before a client's handshake replace the round trip.
 
 `SlowedLeaderTest` counts what reaches the leader of shard 0 per second, while each of its operations costs 1 ms:
 

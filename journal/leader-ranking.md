@@ -35,4 +35,16 @@ transfer also came after four rounds, exactly when another shard's deferred tran
 
 ## Result
 
-One run of `target_collapse.toml` on a busy machine had no leader change, and a longest stall of 4.2 s.
+These are all runs since, on eight CPUs of a 32-vCPU machine. Under that load `limit_cpu` gives a replica far less than its quota, so **they don't show whether the scenarios pass on an idle machine**.
+
+| Scenario | Seed | Load | Leader changes | Longest stall that counts, s | Verdict |
+|---|---|---|---|---|---|
+| `target_collapse`, before the change | 9402 | 67 | 15 transfers or elections | 22.0 | Fails |
+| `target_collapse` | 9401, 9402, 9403 | 47, 69, 77 | 0, 0, 1 | 4.2, 11.5, 22.4 | Passes, **fails**, **fails** 10 s |
+| `target_collapse_half` | 9401, 9402 | About 60, 67 | 0, 2 | 1.09, 1.13 | Both **fail** 1 s |
+| `target_collapse_quarter` | 9401, 9403 | 64, 80 | 4, 4 | 2.5, 2.2 | Both **fail** 1 s |
+
+None of the seven runs [removed an object in range](bugs/switch-removes-withheld-objects.md). The last shared its CPUs with a benchmark, and missed 13% of its view updates. The causes of the remaining leader changes were not traced.
+
+One loop remains. The slowest run had 2,137 target requests per second and the fastest 707, because each of the 1,500 waiting actions makes about two attempts per second. Longer holds for old requests were not tried.
+Clients also still switch gateways while their shard is starved for all of them: up to 576 times per run for silence.

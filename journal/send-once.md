@@ -81,7 +81,7 @@ So `outbox_collapse` does not separate the two versions on that machine, whose C
 
 A further run of `target_collapse_half`, on busy CPUs, traced the violations of P23. Each of the 155 traced ones was a removal in the first frame after a gateway switch, inside a fault window.
 Clients leave a gateway whose shard is silent, although that shard is starved for every gateway. The new gateway presumably lacks or withholds the starved shard's objects, as the protocol describes for an incomplete view.
-The checker excuses an absence during a fault, but no removal. Neither it nor the scenarios were changed.
+The checker excuses an absence during a fault, but no removal. Neither it nor the scenarios were changed. [The client now keeps those objects](bugs/switch-removes-withheld-objects.md).
 
 ## The cache of locations
 

@@ -8,4 +8,5 @@
   healthy districts for as long as any district is stopped.
 - **Limit.** The client knows no object's shard, so the area is the district plus 32 m. An object of the silent shard beyond that is still removed. One of a healthy shard within it
   stays if it vanishes during the switch itself, until the silent shard answers.
+- **Regression.** The first version kept an object whose link named one that the new gateway showed elsewhere. A random run reported that as P11.
 - **Tests.** `DistrictTest.SwitchKeepsTheObjectsOfASilentShardUntilItAnswers`, and one of the TypeScript decoder.
