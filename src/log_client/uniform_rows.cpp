@@ -46,7 +46,7 @@ UniformRows::ClockIndex UniformRows::advance_slice(ShardId source, const FeedSli
   }
   const std::size_t offset = indexes.size();
   indexes.resize(offset + slice.rows.size());
-  std::ranges::transform(slice.rows, &indexes[offset], &FeedSlice::Row::index_hint);
+  std::ranges::transform(slice.rows, indexes.data() + offset, &FeedSlice::Row::index_hint);
   for (std::size_t row = 0; block.member_count > 0 && row < block.rows.size(); ++row) {
     if (block.rows[row].last_step_count == clock.step_count || is_new_tick_range)
       release_row(index, block.rows[row]);
