@@ -7,7 +7,7 @@ to its tile, and copied the tile into each version, although 99.8% of the rows k
 
 ## Method
 
-The load had 800 or 1,100 dispersed players and 98,000 NPCs on 30 km², which is the density of `one_shard_10x`. The machine had a load average of 55 to 120 on 32 vCPUs, so cache misses cost more than usual, and
+The load was `scenarios/dispersed_gateway.toml`, which has 98,000 NPCs at the density of `one_shard_10x`, with 1,100 players and two gateways. The machine had a load average of 55 to 120 on 32 vCPUs, so cache misses cost more than usual, and
 two successive runs can't be compared. Instead **the two gateways of one run had different programs**, with two workers each. Figures are samples of `perf record -e cpu-clock -F 2000` over 8 s, from one such pair each.
 The two gateways' packet rates differ by up to 15%, which bounds the precision for the workers. No latency of these runs is valid.
 
@@ -38,6 +38,22 @@ used to lose the mark of its early step, and so was not omitted from them.
 | Periodic keep-alives wait for the moves | Not measured; by count they were 8 of a gateway's 24 input messages per slot at 10,000 players | | |
 
 On separate machines with 10,000 players, the first change alone (474e1142) left the twelve main threads with 3.9 cores, and the busiest with 0.45. Before, the busiest had 0.66 to 0.89, on other machines.
+
+### On an idle machine
+
+The festival's plaza ran for 16 s without faults (`late_steps.toml` without its stops) on 32 vCPUs, with seven workers per gateway, in three alternating runs. 23f87d08 has the first four changes.
+
+| | bd5bae22 | 23f87d08 | With two CPUs of its own for each worker |
+|---|---|---|---|
+| Gateways' µs per player-second | 1,711, 1,729, 1,783 | 1,662, 1,630, 1,793 | 1,596, 1,668, 1,770 |
+| Cores: main threads; workers; waiting for a CPU | 0.32; 1.4; 0.7 | 0.21; 1.4; 0.65 | Workers 1.45; waiting 0.85 |
+| Servers' MiB | 837, 846, 844 | 786, 770, 795 | 783, 769, 767 |
+| Observer p99, ms | 63.3, 63.7, 64.7 | 64.0, 63.8, 95.4 | 64.5, 64.1, 65.1 |
+| `frame_wait`: median; p99, ms | 2.9; 9.9 | 2.3; 9.3 | 2.1; 8.5 |
+| The last gateway has finished, ms | 17.4 to 18.3 | 17.1 to 18.6 | 18.3 to 20.2 |
+
+**So the festival gained memory, but little CPU time and no latency, and its 61 ms and 1,500 µs are missed.** Its workers dominate. Pinning them did not shorten their wait for a CPU, so the guess that they
+share one is not confirmed, and the wait remains unexplained. In two pairs on the busy machine, four workers took 10 and 13% less CPU time than seven; their latency was not measured.
 
 ## What failed
 
