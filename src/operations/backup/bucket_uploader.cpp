@@ -20,6 +20,8 @@ using bucket::FileName;
 
 constexpr Duration min_upload_retry_delay = 250ms;
 constexpr Duration max_upload_retry_delay = 8s;
+// A listing takes one request per 1,000 objects, and delays the increments.
+constexpr Duration min_error_listing_interval = 1min;
 
 std::set<std::string> split_lines(const std::string& text) {
   std::set<std::string> lines;
@@ -70,7 +72,8 @@ bool BucketUploader::is_current() const {
 
 UploadStatus BucketUploader::get_status() const {
   const std::lock_guard lock(mutex_);
-  for (const std::string* error : {&increment_worker_.error, &full_worker_.error, &file_error_}) {
+  for (const std::string* error :
+       {&increment_worker_.error, &full_worker_.error, &erasure_error_, &secret_error_}) {
     if (!error->empty()) return {uploaded_time_us_, *error};
   }
   return {uploaded_time_us_};
@@ -107,7 +110,8 @@ void BucketUploader::run_worker(Worker& worker, bool (BucketUploader::*run_step)
       retry_delay = min_upload_retry_delay;
       continue;
     }
-    needs_catalog_ = true;  // The bucket may come back without some objects.
+    // The bucket may come back without some objects.
+    catalog_deadline_ = std::min(catalog_deadline_, catalog_time_ + min_error_listing_interval);
     condition_.wait_for(lock, retry_delay, [&] { return is_stopping_.load(); });
     retry_delay = std::min(2 * retry_delay, max_upload_retry_delay);
   }
@@ -117,7 +121,7 @@ bool BucketUploader::run_increment_step(BucketClient& client) {
   std::unique_lock lock(mutex_);
   const std::uint64_t change_count = change_count_;
   const bool has_changed = change_count != read_change_count_;
-  const bool needs_catalog = std::exchange(needs_catalog_, false);
+  const bool needs_catalog = Instant::clock::now() >= catalog_deadline_;
   lock.unlock();
   if (has_changed || needs_catalog) {
     read_directory();
@@ -196,6 +200,8 @@ void BucketUploader::read_catalog(BucketClient& client) {
   uploaded_secrets_.reset();
   lock.lock();
   catalog_ = std::move(catalog);
+  catalog_time_ = Instant::clock::now();
+  catalog_deadline_ = Instant::max();
   for (const auto& [name, part_index] : recent_parts_) catalog_.add_part(name, part_index);
   uploaded_number_ = 0;
   for (auto& [number, file] : files_) {
@@ -215,12 +221,21 @@ void BucketUploader::mark_uploaded(LocalFile& file) {
 // The bucket's list may have lines of another machine's backup, or of a former cluster.
 void BucketUploader::upload_erasures(BucketClient& client) {
   const storage::Path file = history::get_erasure_file(options_.directory);
-  if (!std::filesystem::exists(file)) return;
-  std::string text = net::read_file(file);
+  std::string text;
+  try {
+    if (!std::filesystem::exists(file)) return;
+    text = net::read_file(file);
+    // An append may be in progress, and a partial line would stay in the bucket.
+    if (text != uploaded_erasures_) {
+      std::ignore = history::read_erasure_list(file);
+      if (net::read_file(file) != text) return notify_change();
+    }
+  } catch (const std::runtime_error& error) {
+    return set_file_error(
+        erasure_error_, fmt::format("{}, so the bucket's erasure list is outdated", error.what()));
+  }
+  set_file_error(erasure_error_, "");
   if (text == uploaded_erasures_) return;
-  // An append may be in progress, and a partial line would stay in the bucket.
-  std::ignore = history::read_erasure_list(file);
-  if (net::read_file(file) != text) return notify_change();
   const std::string name = bucket::get_erasure_object_name(key_id_);
   std::optional<std::string> saved_text;
   try {
@@ -240,21 +255,23 @@ void BucketUploader::upload_secrets(BucketClient& client) {
   const bucket::RunName run = files_.rbegin()->second.name.run;
   lock.unlock();
   proto::BackupSecrets secrets;
-  std::string error;
   try {
     secrets = read_secret_files(options_.cluster_directory);
-  } catch (const std::runtime_error& exception) {
-    error = fmt::format("{}, so the bucket's secrets are outdated", exception.what());
+  } catch (const std::runtime_error& error) {
+    return set_file_error(secret_error_,
+                          fmt::format("{}, so the bucket's secrets are outdated", error.what()));
   }
-  if (!error.empty() && error != file_error_) spdlog::error("{}", error);
-  lock.lock();
-  file_error_ = error;
-  lock.unlock();
+  set_file_error(secret_error_, "");
   std::pair upload(
       run, std::map<std::string, std::string>(secrets.files().begin(), secrets.files().end()));
-  if (!error.empty() || upload == uploaded_secrets_) return;
+  if (upload == uploaded_secrets_) return;
   client.put_object(run.get_secrets_object_name(), secrets.SerializeAsString());
   uploaded_secrets_ = std::move(upload);
+}
+
+void BucketUploader::set_file_error(std::string& destination, const std::string& error) {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(destination, error) != error && !error.empty()) spdlog::error("{}", error);
 }
 
 std::optional<FileName> BucketUploader::select_file(bool is_full) const {
@@ -292,20 +309,26 @@ void BucketUploader::upload_file(BucketClient& client, const FileName& name) {
     recent_parts_.emplace_back(name, *index);
   }
   if (const auto file = files_.find(name.number); file != files_.end()) mark_uploaded(file->second);
-  if (name.is_full()) needs_catalog_ = increment_worker_.is_due = true;
+  if (name.is_full()) {
+    catalog_deadline_ = Instant::min();
+    increment_worker_.is_due = true;
+  }
   condition_.notify_all();
 }
 
 // It keeps the directory's files, which would otherwise be uploaded again.
 void BucketUploader::delete_expired_objects(BucketClient& client) {
   std::unique_lock lock(mutex_);
-  if (!is_ready_ || uploaded_time_us_ == 0 || !std::exchange(needs_pruning_, false)) return;
+  if (!is_ready_ || uploaded_time_us_ == 0 || !needs_pruning_) return;
   std::set<FileName> kept_files;
   for (const auto& [number, file] : files_) kept_files.insert(file.name);
   const std::vector<std::string> names = catalog_.list_expired_objects(
       key_id_, history::limit_to_present(uploaded_time_us_), options_.retention, kept_files);
   lock.unlock();
   for (const std::string& name : names) client.delete_object(name);
+  lock.lock();
+  needs_pruning_ = false;
+  lock.unlock();
   if (!names.empty())
     spdlog::info("deleted {} expired objects from {}", names.size(), options_.settings.url);
 }

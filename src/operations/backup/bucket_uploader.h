@@ -61,6 +61,8 @@ class BucketUploader {
   void read_catalog(bucket::BucketClient& client);
   void upload_erasures(bucket::BucketClient& client);
   void upload_secrets(bucket::BucketClient& client);
+  // An unreadable local file must not stop the uploads of the world. Logs each change.
+  void set_file_error(std::string& destination, const std::string& error);
   // Returns the newest file of that kind which the bucket lacks and can take.
   [[nodiscard]] std::optional<bucket::FileName> select_file(bool is_full) const;
   void upload_file(bucket::BucketClient& client, const bucket::FileName& name);
@@ -85,14 +87,16 @@ class BucketUploader {
   std::uint64_t change_count_ = 1;
   std::uint64_t read_change_count_ = 0;  // The change_count_ that files_ reflects.
   bucket::BucketCatalog catalog_;
-  bool needs_catalog_ = true;
+  Instant catalog_time_ = Instant::min();      // When it was listed.
+  Instant catalog_deadline_ = Instant::min();  // When to list it again.
   bool is_ready_ = false;  // The catalog has been read, and the erasures and secrets uploaded.
   bool needs_pruning_ = false;
   // The parts that were uploaded since the start of the last listing.
   std::vector<std::pair<bucket::FileName, std::uint32_t>> recent_parts_;
   std::uint64_t uploaded_number_ = 0;
   std::int64_t uploaded_time_us_ = 0;
-  std::string file_error_;  // Why the bucket lacks the secrets.
+  std::string erasure_error_;  // Why the local list can't be read.
+  std::string secret_error_;   // Likewise.
   Worker increment_worker_;
   Worker full_worker_;
 };

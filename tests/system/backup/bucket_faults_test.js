@@ -63,6 +63,16 @@ await test("a failing bucket", async (context) => {
     await checkRestore(city, timeMs, url, ...options);
   });
 
+  await context.test("gets the world while the erasure list or the configuration is unreadable", async () => {
+    for (const [name, pattern] of [["backup/erasures.txt", /erasure list is outdated/], ["login.toml", /secrets are outdated/]]) {
+      city.writeFiles({ [name]: "damaged" });
+      await city.waitForReport(`the report has the error of ${name}`, ({ error }) => pattern.test(error));
+      await city.waitForUpload();
+      fs.rmSync(`${city.directory}/${name}`);
+      await city.waitForReport("the error has ended", ({ error }) => !error);
+    }
+  });
+
   await context.test("completes a file whose uploads are cut, and whose process is killed", async () => {
     const contents = randomBytes(2.5 * PART_BYTE_COUNT);
     const cutPaths = new Set();
@@ -91,6 +101,7 @@ await test("a failing bucket", async (context) => {
 
 await test("a bucket's objects", async (context) => {
   const url = "s3://backups/objects";
+  server.handleRequest = (request, response) => request.method === "DELETE" && !request.url.includes("access-check") && response.writeHead(403).end();
   const city = await TradingCity.start({ backupTable: 'interval = "0.5s"\nfull_interval = "2s"\nkeep = "5s"' });
   const options = await city.addBucket(server, url);
   await city.startTrading();
@@ -99,6 +110,9 @@ await test("a bucket's objects", async (context) => {
   await context.test("expire, but not those of others", async () => {
     const firstKeys = (await server.listKeys("objects/")).filter((key) => isFullFile(key) || key.includes("-increment-"));
     await server.putObject("objects/notes.txt", "mine");
+    await city.waitForReport("the report has the refused deletion", ({ error }) => /DELETE .* got status 403/.test(error));
+    await city.waitForUpload();
+    server.handleRequest = () => false;
     await waitUntil("the first files have expired", async () => !(await server.listKeys("objects/")).some((key) => firstKeys.includes(key)), 120_000);
     assert.equal(String(await server.fetchObject("objects/notes.txt")), "mine");
   });
