@@ -53,8 +53,8 @@ void SpaceLimiter::add_file(std::uint64_t number, bool is_full) {
 bool SpaceLimiter::needs_full_file() const {
   if (chains_.empty()) return false;
   const Chain& chain = chains_.back();
-  return chain.byte_count >=
-         std::max(limits_.max_byte_count / target_chain_count, 2 * chain.full_byte_count);
+  const std::uint64_t limit = std::min(limits_.max_byte_count, usable_byte_count_);
+  return chain.byte_count >= std::max(limit / target_chain_count, 2 * chain.full_byte_count);
 }
 
 std::uint64_t SpaceLimiter::get_full_byte_count() const {
@@ -67,15 +67,16 @@ bool SpaceLimiter::make_room(std::uint64_t file_byte_count, std::uint64_t tempor
   while (chains_.size() > 1 && byte_count_ + file_byte_count > limits_.max_byte_count)
     remove_oldest_chain();
   if (limits_.min_free_byte_count == 0) return true;
-  while (read_available_(directory_) < needed_byte_count) {
+  for (;;) {
+    const std::uint64_t available_byte_count = read_available_(directory_);
+    const std::uint64_t total_byte_count = available_byte_count + byte_count_;
+    usable_byte_count_ = total_byte_count - std::min(total_byte_count, limits_.min_free_byte_count);
+    if (available_byte_count >= needed_byte_count) return true;
     // A removal that can't end the shortage would only lose restorable times.
-    if (chains_.size() <= 1 ||
-        read_available_(directory_) + byte_count_ - chains_.back().byte_count < needed_byte_count) {
+    if (chains_.size() <= 1 || total_byte_count - chains_.back().byte_count < needed_byte_count)
       return false;
-    }
     remove_oldest_chain();
   }
-  return true;
 }
 
 std::string SpaceLimiter::describe_shortage(std::uint64_t byte_count) const {

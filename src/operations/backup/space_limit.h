@@ -59,6 +59,8 @@ class SpaceLimiter {
   SpaceReader read_available_;
   std::deque<Chain> chains_;
   std::uint64_t byte_count_ = 0;  // Of all chains.
+  // What they may take of the volume, as of the last make_room.
+  std::uint64_t usable_byte_count_ = std::numeric_limits<std::uint64_t>::max();
 };
 
 }  // namespace nimbara::backup

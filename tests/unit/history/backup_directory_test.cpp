@@ -98,6 +98,18 @@ TEST_F(BackupDirectoryTest, AChainEndsAtAQuarterOfTheLimitOrTwiceItsFullFile) {
   EXPECT_FALSE(make_limiter({.max_byte_count = 5 * measure_byte_count()}).needs_full_file());
 }
 
+// Otherwise the newest chain, which is never removed, would pause the backup for good.
+TEST_F(BackupDirectoryTest, AChainEndsAtAQuarterOfASmallVolume) {
+  write_backup_files("Fiii");
+  for (const std::uint64_t chain_count : {4, 5}) {
+    SpaceLimiter limiter =
+        make_limiter({.min_free_byte_count = 1'000}, 1'000 + chain_count * measure_byte_count());
+
+    ASSERT_TRUE(limiter.make_room());
+    EXPECT_EQ(limiter.needs_full_file(), chain_count == 4);
+  }
+}
+
 TEST_F(BackupDirectoryTest, HasTheWorldAndTheConfigurationButNoDataOrSecret) {
   CityFiles expected_files;
   for (const char* path : {"world.toml", "cluster.toml", "login.toml", "scripts/a/b.lua",
