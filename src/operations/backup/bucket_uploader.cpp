@@ -90,22 +90,26 @@ void BucketUploader::run_worker(Worker& worker, bool (BucketUploader::*run_step)
     lock.unlock();
     std::string error;
     bool has_work = true;
+    bool has_outcome = true;  // A step without a request shows nothing of the bucket.
     try {
       if (!client) client.emplace(options_.settings, &is_stopping_);
+      const std::uint64_t request_count = client->get_request_count();
       has_work = (this->*run_step)(*client);
+      has_outcome = client->get_request_count() != request_count;
     } catch (const std::runtime_error& exception) {
       error = exception.what();
     }
     if (is_stopping_) return;
     // Only this thread writes worker.error.
-    if (error.empty() != worker.error.empty()) {
+    if (has_outcome && error.empty() != worker.error.empty()) {
       error.empty() ? spdlog::info("the uploads to {} continue", options_.settings.url)
                     : spdlog::error("{}; retrying", error);
     }
     lock.lock();
     worker.is_due |= has_work;
-    worker.error = error;
     condition_.notify_all();
+    if (!has_outcome) continue;
+    worker.error = error;
     if (error.empty()) {
       retry_delay = min_upload_retry_delay;
       continue;

@@ -131,6 +131,7 @@ std::optional<std::string> BucketClient::send_request(const Request& request) {
   curl.easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());
   curl.easy_setopt(handle, CURLOPT_WRITEDATA, &response);
   curl.easy_setopt(handle, CURLOPT_ERRORBUFFER, detail.data());
+  ++request_count_;
   const CURLcode result = curl.easy_perform(handle);
   curl.easy_setopt(handle, CURLOPT_ERRORBUFFER, nullptr);
 

@@ -38,6 +38,7 @@ class BucketClient {
   explicit BucketClient(BucketSettings settings, const std::atomic<bool>* is_cancelled = nullptr);
 
   [[nodiscard]] std::string get_url(const std::string& name) const;
+  [[nodiscard]] std::uint64_t get_request_count() const { return request_count_; }
 
   [[nodiscard]] std::vector<std::string> list_objects(const std::string& name_prefix = {});
   void put_object(const std::string& name, std::string_view plaintext);
@@ -60,6 +61,7 @@ class BucketClient {
   BucketAddress address_;
   const std::atomic<bool>* is_cancelled_;
   CurlPointer<CURL> handle_;
+  std::uint64_t request_count_ = 0;
 };
 
 // Writes, lists, reads and deletes an object. Throws the first error.
