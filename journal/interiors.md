@@ -30,10 +30,28 @@ three variants alternated:
 | 4cfcf3ee, equal coordinates | 49, 48, 54 | 133, 122, 193 | 100% | 0 | 2 or 3 |
 | 4cfcf3ee, `--spread` | 52, 59, 51 | 266, 177, 111 | 100% | 0 | 4 |
 
-The full size, `node bench/features/interiors.js 1`, ran three times on eight vCPUs that other tests were using. Its 1,000
-players were in 10 to 13 partitions, against one with 0.6.0. The latencies measure the machine: the p99 was 1.4 to 6.3 s,
-that of the control 0.6 to 4.2 s, and that of 0.6.0 3.0 to 4.6 s, with up to 36% refused. **The required 64 ms, and the goal
-of 10,000 interiors, have no valid measurement.** Both need an idle machine.
+The full size ran with the generator that had measured 0.6.0. It is not in the repository, and its clients decode only their
+results. The servers had six vCPUs and the generator two, on a machine with a load average of 28 to 44. The variants alternated:
+
+| Variant | p50, ms | p99, ms | Lowest clock rate | Refused of about 12,100 | Nodes' cores; the busiest |
+|---|---|---|---|---|---|
+| 0.6.0, equal coordinates | 772, 1,021, 2,058 | 2,950, 2,950, 3,532 | 11% | 194, 274, 1,748 | 1.04; 0.99 |
+| 69da7fa0, equal coordinates | 37, 35, 41 | 66, 61, 83 | 100% | 0 | 1.65; 0.52 |
+| 69da7fa0, spread coordinates | 35, 42, 42 | 62, 210, 85 | 100% | 0 | 1.68; 0.49 |
+
+The 1,000 players were in eight partitions. So equal coordinates now run like spread ones; on this shared machine, one run
+of three was within the required 64 ms.
+
+`node bench/features/interiors.js 1` has the same load with the whole TypeScript client, whose processes then limit the
+latency. With 500 clients per process, eight idle vCPUs gave a p99 of 632 ms, the control 625 ms, and bd5bae22, which has no
+instance cuts, 3,969 ms at a clock rate of 11%. The first guess, the nodes' new fair queue, was wrong: the former scheduler
+gave the control the same figures. With 250 clients per process the p99 was 242 ms on shared vCPUs, the processes were 74%
+busy, and their sends alone lagged by 64 ms.
+
+**The goal of 10,000 interiors is missed.** One run on the same eight vCPUs, with 2,000 actions and 5,000 moves per second,
+divided them among 20 partitions, but had a p99 of 3.3 s and a lowest clock rate of 11%. The CPUs were saturated: 0.6 of
+them was idle, the gateways took 1.9 cores, and the generator lagged by 449 ms, so the run is invalid. It needs a larger
+machine.
 
 Districts still ignore instances, because the position invariant lets a gateway find an object from its coordinates.
 
@@ -79,8 +97,13 @@ instances.
 
 - Until the cells after a teleport were confirmed, a view kept the tiles of the former instance, and updated a former
   partner in them. A first fix only removed that partner. In 2 of 260 seeds the stale objects then outlasted a return to the
-  city, and left while they were in range. The frame now drops those tiles.
+  city, and left while they were in range. The frame then dropped the tiles of other instances,
+  and a later seed showed the same fault after a distant teleport within one instance. It now drops every tile that is out
+  of range.
 - While one shard's feed was late, a client's own group kept a former member that was in another instance (8 of 540 seeds).
 
-With both fixes, 600 seeds with rooms passed. Without the eviction of a root that arrives after the deletion, 1 of 30 such
+With the fixes for instances, 600 seeds with rooms passed. Without the eviction of a root that arrives after the deletion, 1 of 30 such
 seeds and the test of the offline character fail.
+
+A login could precede the eviction of its offline character, and then entered the deleted room's zones. The test passed by
+the luck of its random stream, until another change shifted that. The eviction now runs before the login.
