@@ -71,6 +71,8 @@ void LoadBalancer::move_ranges(const LoadMap& loads, RangeTable& table) const {
   double budget = budget_;
   for (std::size_t count = 0; count < gateways_.size() && budget >= 1; ++count)
     budget -= table.transfer_load(loads, limits, budget);
+  for (GatewayState* gateway : gateways_)
+    gateway->is_unbalanced = limits.at(gateway->report.address()).is_unbalanced;
 }
 
 // The reports lag behind the moves, so each interval removes only half of the excess.

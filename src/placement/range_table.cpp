@@ -119,7 +119,10 @@ double RangeTable::transfer_load(const LoadMap& loads,
   limits.at(best->receiver).max_taken_load -= best->load;
   // The clients keep their former connection as the standby.
   part.standby = std::exchange(part.owner, best->receiver);
-  part.former_owner.clear();
+  // Clients in transit are missing from `loads`, which must not make a return take further ranges.
+  if (std::exchange(part.former_owner, {}) == best->receiver &&
+      !has_lost_load(loads, best->receiver))
+    limits.at(best->receiver).is_unbalanced = false;
   return best->load;
 }
 
@@ -130,6 +133,13 @@ std::uint64_t RangeTable::get_end(std::size_t index) const {
 
 double RangeTable::get_load(const LoadMap& loads, std::size_t index) const {
   return loads.get_load_below(get_end(index)) - loads.get_load_below(ranges_[index].start);
+}
+
+bool RangeTable::has_lost_load(const LoadMap& loads, const std::string& gateway) const {
+  for (std::size_t index = 0; index < ranges_.size(); ++index) {
+    if (ranges_[index].former_owner == gateway && get_load(loads, index) > 0) return true;
+  }
+  return false;
 }
 
 std::size_t RangeTable::split_range(const LoadMap& loads, std::size_t index, double load,

@@ -44,13 +44,16 @@ class RangeTable {
   // `usable_gateways` is sorted and not empty.
   void repair_ranges(const LoadMap& loads, const std::vector<std::string>& usable_gateways);
   // Moves one boundary by at most `max_load`, or splits a range if no neighbor has room. Returns
-  // the load that has moved, which it subtracts from `limits`.
+  // the load that has moved, which it subtracts from `limits`. A gateway that has regained all of
+  // its former ranges is no longer unbalanced.
   double transfer_load(const LoadMap& loads, std::map<std::string, TransferLimits>& limits,
                        double max_load);
 
  private:
   [[nodiscard]] std::uint64_t get_end(std::size_t index) const;
   [[nodiscard]] double get_load(const LoadMap& loads, std::size_t index) const;
+  // Returns whether `gateway` is the former owner of a range with load.
+  [[nodiscard]] bool has_lost_load(const LoadMap& loads, const std::string& gateway) const;
   // Returns the index of the part with `load` at one end of the range, which may be all of it.
   std::size_t split_range(const LoadMap& loads, std::size_t index, double load, bool is_at_start);
   // Returns the gateways that may be the standby of a range, nearest first.
