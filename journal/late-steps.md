@@ -110,3 +110,4 @@ The remainder needs a handoff of about 35 ms or more. The object then has no ver
 In the 20 traced misses of that kind, the checker so counted one slot twice. It was not changed.
 
 With 10,000 players on separate machines (474e1142), `mid:late_step` then fell from 650,000 to 21,000. The completeness was 0.9988: 55% of the remaining misses had coalesced, and 37% were at gateway switches.
+The next run (9b91e50e) also had the placement controller, and reached **0.9998** on one shard and 0.9981 on four.

@@ -35,9 +35,10 @@ used to lose the mark of its early step, and so was not omitted from them.
 | A tile update's edits from masks | `append_tile_update` in the festival's plaza, likewise | 22 | 15 |
 | Only changed doors and a hash of the groups' members in a version | Not measured alone; these copies were 2 to 7% of the main thread | | |
 | Reusing a tile's two former contents, and a bit set of the members | Main thread with NPCs that turn in every step, relative to the old mirror | 1.27 | 1.06 |
-| Periodic keep-alives wait for the moves | Not measured; by count they were 8 of a gateway's 24 input messages per slot at 10,000 players | | |
+| Periodic keep-alives wait for the moves; a third fewer messages were expected | Input messages per second at 10,000 players, in two runs that also differ in their placement | 5,819 | 5,171 |
 
-On separate machines with 10,000 players, the first change alone (474e1142) left the twelve main threads with 3.9 cores, and the busiest with 0.45. Before, the busiest had 0.66 to 0.89, on other machines.
+On separate machines with 10,000 players, the first change alone (474e1142) left the twelve main threads with 3.9 cores, and the busiest with 0.45. With all changes (9b91e50e) they had 2.9 and 0.38, while three gateways were evacuated.
+Before, the busiest had 0.66 to 0.89. Each run was on other machines. The workers took 16 to 17 cores in both, or about 80 µs per frame.
 
 ### On an idle machine
 
