@@ -108,6 +108,7 @@ class BodyStepper {
     const double max_allowance = limits.get_max_allowance();
     tracker.distance_allowance =
         static_cast<std::int32_t>(std::lround(max_allowance * (1 - state_.spent_allowance)));
+    const double allowance = tracker.distance_allowance;
     const bool is_vehicle = get_kind(root_) == proto::KIND_PLAYER_VEHICLE;
     if (command_.type == report) {
       state_.mode = BodyMode::reported;
@@ -123,8 +124,29 @@ class BodyStepper {
     position_ = tracker.position;
     state_.spent_allowance = 1 - tracker.distance_allowance / max_allowance;
     state_.vertical_speed = -tracker.fall_speed;
-    if (tracker.max_height < position_.z) return simulate_body({});
+    if (tracker.max_height < position_.z) return fall_after_report(allowance);
     state_.set_max_height(position_.z, tracker.max_height);
+  }
+
+  // The fall may slide, which counts toward `allowance` together with the report. If both exceed
+  // it, the body falls from where it was.
+  void fall_after_report(double allowance) {
+    const physics::ReportLimits& limits = command_.limits;
+    const Vector3 start = root_.pose.position;
+    const auto get_step_distance = [&] {
+      return get_distance(start, {position_.x, position_.y, start.z});
+    };
+    const BodyState reported_state = state_;
+    simulate_body({});
+    if (get_step_distance() > allowance + 1) {
+      position_ = start;
+      state_ = reported_state;
+      simulate_body({});
+    }
+    const double step_length = to_quanta(limits.max_speed_mps * to_seconds(limits.step_duration));
+    const double remaining = allowance - get_step_distance() + step_length;
+    state_.spent_allowance =
+        std::clamp(1 - remaining / limits.get_max_allowance(), state_.spent_allowance, 1.0);
   }
 
   const Terrain& terrain_;
