@@ -15,6 +15,8 @@ constexpr Duration max_pose_interval = 1s;
 // A backlog or a reset of a late feed applies many steps between two frames.
 constexpr Duration max_feed_lag = 250ms;
 constexpr std::uint64_t max_tick_increase = 4;
+constexpr double max_report_jitter_s =
+    0.25;                                 // By which steps on a level may be ahead of the limit.
 constexpr double speed_tolerance = 1.25;  // For the rounding of velocities.
 
 }  // namespace
@@ -54,14 +56,14 @@ std::optional<Tick> ViewpointPath::add_pose(const RootCopy& viewpoint,
   return seen_tick;
 }
 
-// Each step raises the tick and keeps the speed limit, so each skipped pose is within `reach` of
-// the previous pose or of the present one.
+// Each step raises the tick, and the steps keep the speed limit, so each skipped pose is within
+// `reach` of the previous pose or of the present one.
 bool ViewpointPath::may_have_neared_district(const Object& viewpoint,
                                              const proto::WorldDefinition& layout,
                                              Duration slot_duration) const {
   const auto step_count = static_cast<double>(to_number(viewpoint.tick) - to_number(tick_));
-  const double reach_m = game::max_driving_speed_mm_per_s / 1'000.0 * speed_tolerance * step_count *
-                         to_seconds(slot_duration);
+  const double duration_s = step_count * to_seconds(slot_duration) + max_report_jitter_s;
+  const double reach_m = game::max_driving_speed_mm_per_s / 1'000.0 * speed_tolerance * duration_s;
   const auto reach = static_cast<std::int64_t>(std::min(reach_m, 1e7) * quanta_per_meter);
   const auto find_districts = [&](const Vector3& position, std::int64_t margin) {
     return find_nearby_districts(layout, {position.x, position.y, position.x, position.y},
