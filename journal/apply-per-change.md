@@ -30,10 +30,11 @@ Samples of one follower, old and new, in three runs:
 `apply_benchmark`, cold caches, side by side: a straight row took 7.4, 7.5 and 7.5 ns, and takes 5.2, 5.8 and 5.2. A steering row took 16.4, 16.5 and 16.1, and takes 17.6, 12.9 and 12.4.
 Two earlier pairs, before the key buffers changed, had 15.7 and 16.3 against 17.6 and 17.0: the row's position is one more load.
 
-On separate machines, in one run of 474e1142 with 10,000 players, **the leader's thread took 0.50 core and a follower's 0.31. That misses 0.35.**
+On separate machines with 10,000 players, one run each, **the leader's thread took 0.50 core at 474e1142 and 0.58 at 9b91e50e, which misses 0.35.** The followers took 0.29 to 0.39.
+The leader finished the median slot after 18 and 15 ms, against 19 and 23 before. The machines differ between the runs.
 
 A later change maps the 29,000 pages of a checkpoint's copy on a background thread. Zeroing new pages was 8% of the leader's samples in one profile of the separate machines,
-and 1% here. Its gain was not measured.
+and 1% here. Only the second run has it, so it shows no gain yet.
 
 ## What stands in the way
 
@@ -62,10 +63,12 @@ and 1% here. Its gain was not measured.
 
 | Cause | Evidence | Change |
 |---|---|---|
-| A gateway whose feed is 250 ms late searched the route of every session, in every round that skipped steps. In a crowd the ticks run ahead of the slots, so each reply had the whole trail. | 5.5 kB per reply. With 4,000 players on overloaded gateways, 11% of all replicas' samples, and 7% of the mirror threads' | No search if the skipped steps can't reach another district's margin: 2% and 1%, with other changes to the gateways in between. Switches and double teleports still search. |
-| Every shard's first election went to the lowest address, so one machine had all four leaders. | In both rehearsals. In the second, all four were replaced as slow, two of them during the logins. | A tie starts at the shard's number. Four shards now start on replicas 0, 1, 2 and 0. Not measured on separate machines. |
+| A gateway whose feed is 250 ms late searched the route of every session, in every round that skipped steps. In a crowd the ticks run ahead of the slots, so each reply had the whole trail. | 5.5 kB per reply. With 4,000 players on overloaded gateways, 11% of all replicas' samples, and 7% of the mirror threads' | No search if the skipped steps can't reach another district's margin: 2% and 1%, with other changes to the gateways in between. Switches and double teleports still search. On separate machines, 85 requests per second remain. |
+| Every shard's first election went to the lowest address, so one machine had all four leaders. | In both rehearsals. In the second, all four were replaced as slow, two of them during the logins. | A tie starts at the shard's number. Four shards now start on machines 0, 1, 2 and 0. The next rehearsal still had three transfers, and a login p99 of 2.1 s instead of 7.5, with other changes. |
 | Gateways were planned per district, and some had areas in two. | 19% more feed bytes than on one shard, and 47% more CPU outside the workers, with twice the steal | Left to the placement controller |
 | A late gateway may read two slots from one link before the other link's first, which forces a further round. | `publish_before` had 22% of the mirror thread against 7%, in one profile each | Not verified, and unchanged |
+
+After these changes four shards had a moves' p99 of 202 ms against 130 on one, in one run each, so **they are still slower.**
 
 **Location requests are harmless.** A gateway asks about each object that leaves while one of its cells is unanswered, so their rate follows the changes of subscriptions.
 They took 1% of the leader's thread.
