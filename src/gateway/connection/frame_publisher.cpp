@@ -224,6 +224,8 @@ std::optional<FramePlan> FramePublisher::plan_frame(const Round& round, const Ob
   // After a teleport. A frame could otherwise show an object that the next one removes.
   if (!is_congested && subscription_.has_unconfirmed_objects(*viewpoint_)) {
     view_phase_ -= round.new_slot_count;
+    // Without a new viewpoint, a former member would be out of range.
+    if (view_.has_former_member(context_.feeds.world, *viewpoint_)) return std::nullopt;
     return FramePlan{.is_throttled = true};
   }
   if (!is_congested && channel_.has_bandwidth(now)) {

@@ -32,6 +32,9 @@ class ClientView {
   // Sets `view`, `postures` and `is_view_incomplete`. A view may omit any number of rounds.
   void write_frame(ViewWorkspace& workspace, FramePlan plan, const Object& character,
                    const Object& viewer, proto::Frame& frame);
+  [[nodiscard]] bool has_former_member(const WorldProxy& world, const Object& viewer) const {
+    return own_group_layer_.has_former_member(world, viewer);
+  }
 
  private:
   // The origin of the latest tile updates.

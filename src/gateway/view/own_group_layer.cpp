@@ -35,6 +35,16 @@ bool OwnGroupLayer::write_section(const FrameScope& scope, BaseLayer& base_layer
   return !has_same_members;
 }
 
+bool OwnGroupLayer::has_former_member(const WorldProxy& world, const Object& viewer) const {
+  const GroupTable& groups = world.get_groups();
+  const GroupTable::GroupNumber number =
+      groups.find_group_number(world.get_store().get_index(viewer));
+  if (number == GroupTable::no_group) return members_.size() > 1;
+  return std::ranges::any_of(members_, [&](const Member& member) {
+    return std::ranges::count(groups.get_group(number).ids, member.header.id) == 0;
+  });
+}
+
 // It copies no pointer to the details, whose counter other threads write too.
 bool OwnGroupLayer::try_write_step(const FrameScope& scope) {
   if (scope.own_group.size() != 1 || members_.size() != 1 || !scope.withheld.is_empty())

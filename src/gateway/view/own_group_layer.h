@@ -13,6 +13,8 @@ class OwnGroupLayer {
   // Writes at most one section. Returns whether the members have changed; the former ones become
   // loose objects of `base_layer`.
   bool write_section(const FrameScope& scope, BaseLayer& base_layer);
+  // Returns whether the latest section has a member that the group of `viewer` has lost since.
+  [[nodiscard]] bool has_former_member(const WorldProxy& world, const Object& viewer) const;
 
  private:
   struct Member {

@@ -48,6 +48,27 @@ TYPED_TEST(IncompleteViewTest, FramesAfterATeleportEndWhileItsCellsStayUnanswere
   EXPECT_FALSE(player.is_view_incomplete);
 }
 
+// The mirror has the trailer in a cell that the view has only just added.
+TYPED_TEST(IncompleteViewTest, MemberThatLeavesTheGroupInATeleportStaysInView) {
+  this->add_gateway();
+  Player& player = this->log_in("ada", make_pose(this->x_m, 0));
+  const ObjectId character = player.get_client().get_character();
+  const ObjectId trailer =
+      this->get_log().add_object(proto::KIND_CONTAINER, make_pose(this->x_m, 1));
+  this->get_log().link_objects(character, trailer);
+  this->cluster_.run_for(500ms);
+  ASSERT_NE(player.get_client().find_object(trailer), nullptr);
+  for (const ObjectId id : {character, trailer}) {
+    this->get_log().edit_object(id, [](Object& object, proto::ObjectData& data) {
+      object.pose.position.y += to_quanta(1'000);
+      data.clear_links();
+    });
+  }
+  this->cluster_.run_for(500ms);
+  EXPECT_NE(player.get_client().find_object(trailer), nullptr);
+  EXPECT_EQ(player.removal_counts[trailer], 0);
+}
+
 TYPED_TEST(IncompleteViewTest, TeleportInEachStepGetsEveryFrameAtALongRoundTrip) {
   SimulatedHost& gateway = this->add_gateway();
   Player& player = this->log_in("ada", make_pose(this->x_m, 0));
