@@ -182,6 +182,7 @@ The [manual](../docs) describes the present.
 - [Returning goods](returning-goods.md)
 - [Staff confirm a return, and the history states only facts](confirmed-returns.md)
 - [A consistent backup without a pause](backup-cut.md)
+- [Backups by default, and in a bucket](backups-by-default.md)
 - [Every listed time can be restored](restorable-times.md)
 - [Changing the shard count](changing-the-shard-count.md)
 - [Bans, pending operations and cursors in a restore](restoring-staff-state.md)
