@@ -282,8 +282,13 @@ std::optional<FileName> BucketUploader::select_file(bool is_full) const {
   const std::lock_guard lock(mutex_);
   if (!is_ready_) return std::nullopt;
   for (const auto& [number, file] : files_ | std::views::reverse) {
-    if (!file.is_uploaded && file.name.is_full() == is_full &&
-        (is_full || catalog_.has_cut(file.name.run, file.start_index_sum))) {
+    if (file.is_uploaded || file.name.is_full() != is_full) continue;
+    if (is_full) return file.name;
+    // An empty increment starts at the cut of the full file after it, but does not continue that.
+    const auto previous = files_.find(number - 1);
+    if (file.start_index_sum == file.name.end_index_sum
+            ? previous != files_.end() && previous->second.is_uploaded
+            : catalog_.has_cut(file.name.run, file.start_index_sum)) {
       return file.name;
     }
   }
