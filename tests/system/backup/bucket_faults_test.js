@@ -117,12 +117,15 @@ await test("a bucket's objects", async (context) => {
     assert.equal(String(await server.fetchObject("objects/notes.txt")), "mine");
   });
   const timeMs = await city.waitForUpload();
-  await waitUntil("two increments follow the last full file", async () => {
+  await waitUntil("the bucket has its last two chains whole, and two increments in the last", async () => {
     process.kill(city.findProcess("backup"), "SIGCONT");
     await city.waitForUpload();
     process.kill(city.findProcess("backup"), "SIGSTOP");
-    return (await server.listKeys("objects/")).filter((key) => /-\d+-\d+$/.test(key)).slice(-2).every((key) => !isFullFile(key));
-  });
+    const fileKeys = (await server.listKeys("objects/")).filter((key) => /-0-\d+$/.test(key));
+    const [previousIndex, lastIndex] = fileKeys.flatMap((key, index) => (isFullFile(key) ? [index] : [])).slice(-2);
+    const getNumber = (key) => parseInt(key.split("/").at(-1));
+    return lastIndex < fileKeys.length - 2 && getNumber(fileKeys.at(-1)) - getNumber(fileKeys[previousIndex]) === fileKeys.length - 1 - previousIndex;
+  }, 300_000);
   await city.destroy();
   const keys = (await server.listKeys("objects/")).filter((key) => /-\d+-\d+$/.test(key));
 

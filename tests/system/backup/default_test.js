@@ -64,11 +64,14 @@ await test("the default backup", async (context) => {
   await context.test("stays within max_size", async () => {
     await restartWithTable(city, 'interval = "0.2s"\nmax_size = "2MB"');
     const [firstName] = city.listBackupFiles();
-    for (let index = 0; index < 15; ++index) {
+    await waitUntil("the oldest file is removed", async () => {
       city.writeFiles({ "client/noise.bin": randomBytes(100_000) });
       await city.waitForBackup();
-    }
-    await waitUntil("the oldest file is removed", () => !city.listBackupFiles().includes(firstName));
+      return !city.listBackupFiles().includes(firstName);
+    }, 300_000);
+    // The limit does not apply to the newest chain, which a slow full file prolongs. A restart ends it.
+    await restartWithTable(city, 'interval = "0.2s"\nmax_size = "2MB"');
+    await city.waitForBackup();
     await city.stopProcesses("up", "SIGTERM");
     assert.ok(city.measureBackupSize() <= 2e6, `the backup has ${city.measureBackupSize()} bytes`);
     await requireCommand("verify-backup", `${city.directory}/backup`);

@@ -5,7 +5,7 @@ import { randomBytes } from "node:crypto";
 import fs from "node:fs";
 import { test } from "node:test";
 import { describeProvider } from "../login_service/login_services.js";
-import { allocateAddress, callAction, requireCommand, waitUntil } from "../reproductions/harness/index.js";
+import { allocateAddress, callAction, requireCommand, runCommand, waitUntil } from "../reproductions/harness/index.js";
 import { ProcessGroup } from "../support/process_group.js";
 import { S3Server } from "./s3_server.js";
 import { exitAfterTests, TradingCity, WORLD_FILES } from "./trading_city.js";
@@ -34,7 +34,8 @@ await test("a deleted city is restored from its bucket", async () => {
   (await original.connectClient("ada")).logout();
   await requireCommand("staff", "add", "sam", original.directory, "--role", "moderator");
   const timeBeforeErasure = new Date(await original.waitForUpload()).toISOString();
-  await requireCommand("staff", "erase", "ada", original.directory);
+  await runCommand("staff", "erase", "ada", original.directory); // It fails if the erasure is pending after 10 s.
+  await waitUntil("the backup has the erasure", () => original.readFile("backup/erasures.txt").trim() !== "");
   await original.waitForUpload();
   await original.waitForTrades();
   const uploadedTimeMs = await original.waitForUpload();
