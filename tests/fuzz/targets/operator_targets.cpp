@@ -234,7 +234,6 @@ bool run_bucket_listing(const Input& input) {
   const std::optional<bucket::ListingPage> page = bucket::parse_listing(xml);
   if (!page) return false;
   const bucket::BucketCatalog catalog(page->keys);
-  const std::vector<std::string> expired_names = catalog.list_expired_objects(1, 9'000, 1ms, {});
   std::vector<bucket::FileName> files;
   try {
     files = catalog.list_files(1);
@@ -243,6 +242,8 @@ bool run_bucket_listing(const Input& input) {
   }
   NIMBARA_CHECK(bucket::find_first_needed_file(files, 2'000) < files.size(),
                 "a restore starts beyond the last file");
+  const std::vector<std::string> expired_names =
+      catalog.list_expired_objects(1, files.back().end_time_us, 1ms, {});
   NIMBARA_CHECK(std::ranges::count(expired_names, files.back().get_object_name(0)) == 0,
                 "the newest file has expired");
   return true;
