@@ -22,8 +22,8 @@ A typical minute had 990 on `advice`, 812 for `slow` and 833 for `recovery`. [Th
 | The instance before the tile in the key (reasoned about) | Every interior belongs to a gateway far from its door. With the tile first, only a tile with many interiors is divided. |
 | Evacuate a half first, and the rest if the delay stays (reasoned about) | The delay follows the load after 1.5 s, so a real fault would keep clients beyond 2 s. |
 
-**The two requirements conflict.** A fault that adds 50 ms looks like a load that adds 50 ms, and one evacuation of 12 gateways is 8.3 switches per 100 players. So the threshold for an evacuation is
-twice as far above the peers as that for shedding, and a gateway that was evacuated returns late and slowly. A minute in which a machine crosses that threshold still uses most of the limit.
+**The two requirements conflict.** A fault that adds 50 ms looks like a load that adds 50 ms, and one evacuation of 12 gateways is 8.3 switches per 100 players. So an evacuation needs a
+far higher delay than shedding does, and a gateway that was evacuated returns late and slowly. A minute in which a machine crosses that threshold still uses most of the limit.
 
 ## What failed on the way
 
@@ -34,10 +34,28 @@ twice as far above the peers as that for shedding, and a gateway that was evacua
 | Evacuate whenever no other gateway is slow at that moment | 149 switches of 320 players without `--advertise`, against 75 before | Another slow gateway within 5 s prevents it: 57. |
 | Evacuate to full peers from a delay of 250 ms; shed into their last 15% of CPU | At 80% load, 30% steal emptied a gateway, whose backlog followed its clients. | Full peers take load only from a gateway that is slow with spare CPU time. |
 | Report only the minimum delay of the last four samples | A starved worker samples twice per second, and 37 of 38 clients were still there after 2 s. | Its wait for a CPU is a lower bound. |
-| Judge a machine only by its delay | In a run of the former loops, one with 38% steal was slow five times in 80 s, and healthy whenever it was empty. | Steal counts in the capacity, and 25 points above the median evacuate a gateway. This was tested only in the model. |
+| Judge a machine only by its delay | In a run of the former loops, one with 38% steal was slow five times in 80 s, and healthy whenever it was empty. | Steal counts in the capacity, and 25 points above the median make a gateway slow. |
+| Evacuate such a gateway at once | On separate machines the steal followed the load: from over 30% to under 1% without clients. Three of 12 gateways stayed nearly empty. | It sheds in steps. |
+| Evacuate above 3 times the peers' delay plus 20 ms, at any time | Loaded peers had 15 to 20 ms, and gateways that had been slow for seconds crossed 70 ms. | Also 6 times the peers' delay, and only within 2 s of the onset |
 | Repair the table whenever a report has expired (found by reading) | After a stall of the leader's links, the first gateway to report again would get the whole city. | No plan is made while a report is overdue. |
 
 ## Measurements
+
+**On separate machines the limit of 10 is missed.** One run each of `one_shard_10x.toml`, on other machines than the runs before, had these switches per 100 players and minute. Both preceded the
+last two changes of the table above, which were tested only in the model and the simulator.
+
+| Shards | Former loops | Controller | Of those: `slow`; `advice`; `recovery` |
+|---|---|---|---|
+| 1 | 67 | 38 | 20; 18; 0.3 |
+| 4 | 56 | 74 | 20; 42; 9 |
+
+Shard 0 has no positions of the other districts' characters, so its first table assumes that they are spread evenly, and balancing corrects that afterwards. That probably explains
+most of the `advice` on four shards. Each shard's leader would have to send its own sample.
+
+The scenario `slow_machines.toml` with only its gateway faults, 300 players and 5,500 NPCs had an observer p99 of 65, 60 and 63 ms from 3 s after each fault, and 64 ms without one.
+A second run had 183, 77 and 88 ms, and 138 without a fault. Each fault caused an evacuation. The machine was busy, so the bots' lag made both runs invalid, as it did one of the whole scenario.
+`host_loss.toml` passed, with stalls of 356, 1,112 and 2,006 ms for its three hosts, against 392, 1,063 and 2,074 with 0.6.0.
+The C++ client of 0.6.0 leaves an evacuated gateway within 3 s in the simulator.
 
 `PlacementTest` runs the real controller and advisors around model clients, with the cohorts of `one_shard_10x.toml`. Every model player travels in straight lines, so the
 players drift to the center, and the rate rises until they have crossed their first 192 m. The model has no network and no random steal.
@@ -54,11 +72,11 @@ The simulator's steal tests have machines at 80% of their network's capacity, wi
 
 | Gateways; their CPU load | Switches before | After | p99 before; after, ms |
 |---|---|---|---|
-| 20; 50% | 146 | 185 | 441; 512 |
-| 20; 80% | 26 | 101 | 662; 586 |
-| 10 without `--advertise`; 50% | 75 | 57 | |
+| 20; 50% | 146 | 93 | 441; 480 |
+| 20; 80% | 26 | 52 | 662; 631 |
+| 10 without `--advertise`; 50% | 75 | 36 | |
 
-**So the controller makes more switches than the former loops in a small city that is short of capacity,** where those hardly moved anybody. Its least budget, 16 sessions per second, is 2.5% of that city.
+At 80% the former loops moved hardly anybody; 27 of the 52 switches are for silence.
 
 ## The clients' own faults
 

@@ -58,7 +58,8 @@ void Controller::handle_report(ConnectionId connection, proto::PlacementReport r
   if (gateways_.empty()) first_report_time_ = now;
   const auto [entry, is_new] = gateways_.try_emplace(name);
   GatewayState& gateway = entry->second;
-  if (is_new) gateway.balanced_time = gateway.report_time = vacancy_end_time_ = now;
+  if (is_new)
+    gateway.healthy_time = gateway.balanced_time = gateway.report_time = vacancy_end_time_ = now;
   if (std::exchange(gateway.connection, connection) != connection) {
     gateway.table_version = 0;
     gateway.sent_directive.reset();
@@ -107,11 +108,8 @@ void Controller::describe_slow_machines(proto::Status& status) const {
     machine.set_peer_delay_us(to_microseconds(gateway.peer_delay));
     machine.set_lateness_us(gateway.report.lateness_us());
     if (!gateway.has_lost_clients) continue;
-    machine.set_action(
-        gateway.is_starved
-            ? fmt::format("clients switched, because {:.0f}% of its CPU time is stolen",
-                          100 * gateway.stolen_share)
-            : "clients switched");
+    machine.set_action(gateway.is_starved ? "clients switched, because its CPU time is stolen"
+                                          : "clients switched");
   }
 }
 

@@ -32,6 +32,7 @@ struct GatewayState {
   bool is_starved = false;  // Far more of its CPU time is stolen than of its peers'.
   Duration delay{};         // As reported, or as a starved gateway would have it under load.
   Duration peer_delay{};
+  Instant healthy_time;                  // When it last was healthy.
   Instant excess_time = Instant::min();  // When it last was slow with clients that stayed.
   bool has_lost_clients = false;         // Since it was last healthy.
   Duration hold_duration{};

@@ -47,7 +47,7 @@ constexpr Duration first_shed_delay = 2s;  // A shorter slowness ends before its
 // Returns whether it is far slower than its peers, although it has spare CPU time.
 bool is_faulty(const GatewayState* gateway) {
   return gateway->health == Health::slow && gateway->cpu_share < target_cpu_share &&
-         gateway->delay > get_evacuation_threshold(gateway->peer_delay);
+         gateway->report.min_delay_us() * 1us > get_evacuation_threshold(gateway->peer_delay);
 }
 
 }  // namespace

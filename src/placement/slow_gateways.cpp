@@ -11,6 +11,8 @@ namespace {
 constexpr double max_receiving_cpu_share = 0.7;
 // Several gateways that are slow within this time mean that the city lacks capacity.
 constexpr Duration contention_retention = 5s;
+// A fault is abrupt. A gateway that has been slow for longer is already shedding its clients.
+constexpr Duration max_evacuation_onset = 2s;
 // A slowness that follows the clients repeats, so the interval between evacuations doubles.
 constexpr Duration min_evacuation_interval = 4s;
 constexpr Duration max_evacuation_interval = 64s;
@@ -18,7 +20,7 @@ constexpr Duration max_evacuation_interval = 64s;
 constexpr std::size_t gateways_per_independent_fault = 32;
 // A gateway is starved from the first excess over its peers' stolen share, down to the second.
 constexpr double starved_steal_excess = 0.25;
-constexpr double recovered_steal_excess = 0.1;
+constexpr double recovered_steal_excess = 0.15;
 constexpr Duration min_hold_duration = 10s;
 // A wrong return costs two switches for each client, so a large gateway waits longer.
 constexpr Duration hold_duration_per_session = 100ms;
@@ -49,7 +51,10 @@ void SlowGateways::compare_gateways(GatewayStates& gateways, Instant now) {
       find_lower_median(gateways, [](const GatewayState& gateway) { return gateway.stolen_share; });
   std::size_t recently_slow_count = 0;
   for (auto& [name, gateway] : gateways) {
-    gateway.is_starved = gateway.stolen_share - peer_stolen_share >
+    // The average alone would lag behind the shedding.
+    const double stolen_share =
+        std::min<double>(gateway.stolen_share, gateway.report.stolen_share());
+    gateway.is_starved = stolen_share - peer_stolen_share >
                          (gateway.is_starved ? recovered_steal_excess : starved_steal_excess);
     gateway.delay = std::max<Duration>(
         gateway.report.min_delay_us() * 1us,
@@ -58,6 +63,7 @@ void SlowGateways::compare_gateways(GatewayStates& gateways, Instant now) {
     gateway.detector.compare_delays(now, gateway.delay, peer_delay);
     if (!gateway.detector.is_slow() && !gateway.detector.has_excess()) {
       gateway.health = Health::healthy;
+      gateway.healthy_time = now;
       gateway.has_lost_clients = false;
     } else if (gateway.health == Health::healthy && gateway.detector.is_slow()) {
       gateway.health = Health::slow;
@@ -81,9 +87,10 @@ void SlowGateways::compare_gateways(GatewayStates& gateways, Instant now) {
     return;
   const Duration threshold = get_evacuation_threshold(peer_delay);
   for (auto& [name, gateway] : gateways) {
-    if (gateway.health == Health::evacuating || gateway.delay <= threshold ||
-        gateway.report.session_count() == 0 ||
-        (gateway.report.is_slowed_by_load() && !gateway.is_starved))
+    // Steal often follows the load, so only the reported delay counts here.
+    if (gateway.health == Health::evacuating || gateway.report.min_delay_us() * 1us <= threshold ||
+        gateway.report.session_count() == 0 || gateway.report.is_slowed_by_load() ||
+        now > gateway.healthy_time + max_evacuation_onset)
       continue;
     gateway.health = Health::evacuating;
     start_hold(gateway, now);

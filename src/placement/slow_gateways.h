@@ -1,6 +1,8 @@
 // Decides which of a shard's gateways are slow, and which of those lose all their clients at once.
 #pragma once
 
+#include <algorithm>
+
 #include "placement/gateway_state.h"
 
 namespace nimbara::placement {
@@ -15,8 +17,9 @@ class SlowGateways {
   Instant evacuation_time_ = Instant::min();  // No evacuation starts earlier.
 };
 
+// The delays of loaded gateways vary by several times their median.
 [[nodiscard]] constexpr Duration get_evacuation_threshold(Duration peer_delay) {
-  return 3 * peer_delay + 20ms;
+  return std::max(3 * peer_delay + 20ms, 6 * peer_delay);
 }
 
 // Call it when clients leave `gateway` for its slowness. Without them it may look healthy, so it

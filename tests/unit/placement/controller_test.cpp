@@ -143,12 +143,28 @@ TEST(PlacementTest, GatewayWithFarMoreStealThanItsPeersGetsNoLoginsUntilThatEnds
   city.run_for(10s);
   city.log_in_players();
   EXPECT_EQ(city.count_sessions()[4], 0U);
-  city.gateways[4].stolen_share = 0.25F;
+  city.gateways[4].stolen_share = 0.3F;
   EXPECT_EQ(city.run_for(2min), 0U);
   EXPECT_GT(city.count_sessions()[1], 150U);
   city.gateways[4].stolen_share = 0.1F;
   city.run_for(1min);
   EXPECT_GT(city.count_sessions()[4], 180U);
+}
+
+TEST(PlacementTest, GatewayLosesAllClientsOnlyIfItsStealOutlastsItsLoad) {
+  for (const bool follows_load : {false, true}) {
+    ModelCity city(6, make_resting_cohorts(4'800));
+    city.log_in_players();
+    city.run_for(5s);
+    for (int second = 0; second < 40; ++second) {
+      const float load = follows_load ? static_cast<float>(city.count_sessions()[4]) / 800 : 1;
+      city.gateways[4].stolen_share = 0.35F * load * load;
+      city.run_for(1s);
+    }
+    const std::size_t session_count = city.count_sessions()[4];
+    EXPECT_GE(session_count, follows_load ? 350U : 0U);
+    EXPECT_LT(session_count, follows_load ? 700U : 5U);
+  }
 }
 
 TEST(PlacementTest, NamesOnlyAGatewayThatIsSlowerThanItsPeers) {
