@@ -231,6 +231,7 @@ void run_gateway(const GatewayArguments& arguments) {
                         std::make_shared<net::TokenSecretWatcher>(
                             arguments.access.credentials_directory, credentials.token_secret));
   }
+  const auto get_token_keys = watch_token_keys(arguments);
   StealMeter steal_meter;
   const auto download_catalog = std::make_shared<DownloadCatalog>();
   download_catalog->replace_files(DownloadCatalog::Group::game_page,
@@ -264,7 +265,7 @@ void run_gateway(const GatewayArguments& arguments) {
               has_thread_count ? 1 : GatewayOptions{}.min_worker_connection_count,
           .other_shards = other_shards,
           .get_token_secret = get_token_secret,
-          .get_token_keys = watch_token_keys(arguments),
+          .get_token_keys = get_token_keys,
           .measure_stolen_share = [&steal_meter] { return steal_meter.measure_stolen_share(); }});
 }
 
