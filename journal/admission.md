@@ -50,6 +50,7 @@ A refusal is a transaction of about a fifth of a cheap action. Refusing nine of 
 | Queries | This | 2,686, 3,195, 2,124 | 80% | 0.30, 0.18, 0.24 | 9.4 to 10.2 |
 | | 0.6.0 | 4,077 | 97% | 0.51 | 27.4 |
 
+With the CPU time as the charge, a further run of the costly load gave 556, 521 and 912 per second, 102% of its peak, and at most 0.52 s for a light player.
 No run had a takeover. Two earlier runs with one stage each gave 100% and 100% for cheap actions, 87% and **65%** for costly ones, and 100% and **53%** for queries; a large build ran beside the second.
 So the goal of 95% is missed, and 80% is not shown with any margin. Refusals cost goodput by design, and on four CPUs they also cost the load generator's time. Release 0.6.0 refused no query.
 The crowd's waits exceed 5 s where refusals can't keep up: they include up to 128 actions per player, of which 64 wait in the client.
