@@ -211,6 +211,7 @@ The [manual](../docs) describes the present.
 ## Load generator and checker
 
 - [Load generator](load-generator.md)
+- [The roleplay evening](roleplay-evening.md)
 - [Fault injection in the benchmark](fault-injection.md)
 - [Process timings, and one script per machine](process-timings.md)
 - [Turning the promises into checks](checker-definitions.md)

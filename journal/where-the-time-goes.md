@@ -232,7 +232,64 @@ of 3.4 ms, and 10.5 at the p99. So workers that wake together probably share a C
 **Question.** The replicas (86d72fcb) and the gateways (a77bd7c6) no longer visit a row that keeps its velocity, and a node saves its transactions before a catch-up step (a194c845). Do 10,000
 players pass now, and what limits them next? The series is 474e1142 on one shard and on four, with seeds 9601 and 9602, on new machines of the same sizes.
 
+**No.** The structural misses are gone and the mirror thread is no longer the limit, but the clients' own rule switched them back and forth between slow machines. The table of the next section has both runs.
+
 ## One placement controller
 
 **Question.** Do 10,000 players pass once one controller places the clients, and takes them off machines with stolen CPU time? The series is 9b91e50e on one shard and on four, with seeds 9603 and 9604,
 on new machines of the same sizes.
+
+**No.** One shard now meets the completeness, and its moves have a p99 of 130 ms. But a small class has 368 ms, and the clock rate fails in every run. All four runs fail, none lost a
+transaction, and the bots lagged in each. The two commits ran on different machines, and no control ran beside them, so the table shows causes better than gains.
+
+| In the order of the runs | 474e1142 | 474e1142, 4 shards | 9b91e50e | 9b91e50e, 4 shards |
+|---|---|---|---|---|
+| Steal: leaders; gateways; the worst gateway | 8%; 8%; 38% | 7%; 16%; 63% | 4%; 5%; 14% | 8%; 7%; 15% |
+| Observer p99 of the worst class, ms; times the limit of 61 | 234; 3.8 | 312; 5.1 | 368; 6.0 | 277; 4.5 |
+| The moves' median; p99, ms | 80; 194 | 81; 312 | 69; 130 | 71; 202 |
+| Login p99, s | 3.1 | 7.5 | 4.1 | 2.1 |
+| View completeness; lowest clock rate | 0.9988; 0.985 | 0.9895; 0.988 | 0.9998; 0.976 | 0.9981; 0.979 |
+| Longest stall, ms | 691 | 2,670 | 1,739 | 1,449 |
+| Switches per 100 players and minute | 67 | 56 | 38 | 74 |
+| Bots' lag p99, ms | 5.2 | 16 | 4.3 | 5.5 |
+| An action to its node: median; p99, ms | 16; 66 | 17; 108 | 13; 56 | 13; 82 |
+| `step` | 4.3; 24 | 3.6; 15 | 3.5; 13 | 3.4; 14 |
+| `commit` | 7.6; 25 | 4.6; 12 | 7.3; 16 | 4.5; 12 |
+| `frame_wait` | 11; 32 | 13; 69 | 9.6; 25 | 8.7; 29 |
+| `frame_round` | 8.1; 27 | 12; 40 | 13; 34 | 13; 35 |
+| A frame to its client | 4.4; 28 | 5.5; 60 | 6.5; 33 | 7.6; 35 |
+| Half, 90% and all nodes have finished the median slot, ms | 2.6, 4.6, 5.9 | 2.7, 5.6, 7.4 | 2.4, 3.8, 4.5 | 2.5, 3.9, 5.0 |
+| The last leader has | 18 | 15 | 15 | 14 |
+| Half, 90% and all gateways have | 33, 46, 55 | 38, 62, 87 | 36, 49, 55 | 35, 49, 56 |
+| Gateways' cores: user; kernel; waiting for a CPU | 16.5; 4.3; 2.9 | 20.7; 5.3; 5.5 | 15.0; 4.2; 3.3 | 18.0; 5.0; 4.4 |
+| Their busiest mirror thread; worker; idle share | 0.45; 0.51; 52% | 0.62; 0.63; 40% | 0.38; 0.52; 58% | 0.48; 0.56; 50% |
+| Their packets; retransmissions per second | 341,000; 66 | 352,000; 192 | 295,000; 126 | 330,000; 160 |
+| Leaders' cores; busiest apply thread; disk | 1.8; 0.50; 16% | 2.6; 0.43; 19% | 1.3; 0.58; 17% | 2.9; 0.39; 18% |
+| Cores of the followers; of the nodes | 0.5; 2.3 | 1.9; 2.4 | 1.0; 2.4 | 1.2; 2.6 |
+
+In the first run the leadership moved, so two replicas count as leaders.
+
+### What stands in the way
+
+- **A frame costs a worker 80 to 100 µs, against a floor of 22.** Four workers then need 13 ms for the median round, and 20 ms on the gateways that took over the clients of evacuated ones. Those were
+  last in most slots. The gateways' machines were half idle, so more workers per machine are untried at this cost per frame.
+- **The network drops packets of those bursts.** During the third run and the start of the fourth, the virtual interfaces of three gateways each dropped 4,500 to 6,100 outgoing packets, and those of two load machines
+  2,300 to 3,000. A lost packet at the end of a write waits for a retransmission timer. That fits the stalls of 0.6 to 1.7 s that no server's stage covers, but no stall was matched with a drop.
+- **A class of 600 to 3,000 samples takes its p99 from one such stall.** In the third run, the crowd's classes had 116 to 125 ms.
+- **Steal follows the load.** A gateway with over 30% had under 1% once it was empty, and its clients raised the steal of the others. The controller has since shed such a gateway in steps, which no run has tested.
+- **No lagging run would count yet.** The guess that lag costs the door toggles was wrong: the reference omitted the NPCs, which moved every door, and another seed has 37% fewer toggles in the simulator too.
+  With `world_seed`, the last two runs have 93% of the reference's toggles and 91 to 92% of its releases, and 115 to 117% of its purchases. The simulator's bots share exact positions, and a rehearsal's exchange them ten times
+  per second, so the reference probably has to be a rehearsal without lag.
+
+### On one machine
+
+These runs are of `views/late_steps.toml` without its faults, a short festival, on an idle machine with 32 vCPUs. The first two columns alternated, and the third ran after each run of the second.
+
+| | bd5bae22 | 23f87d08 | The same, with two CPUs reserved for each worker |
+|---|---|---|---|
+| Observer p99, ms | 63, 64, 65 | 64, 64, 95 | 65, 64, 65 |
+| Gateways' µs per player-second | 1,711, 1,729, 1,783 | 1,662, 1,630, 1,793 | 1,596, 1,668, 1,770 |
+| Cores of the workers; the mirror threads; waiting for a CPU | 1.4; 0.32; 0.7 | 1.4; 0.21; 0.65 | 1.45; 0.22; 0.85 |
+
+So the guess that the workers share a CPU was wrong. An untested one is that 20,000 wake-ups per second, one for each input, each wait for an idle vCPU.
+With 0df01238 and 3, 4 and 7 workers per gateway, two runs each had a p99 of 63 and 63, 66 and 63, and 61 and 61 ms. All servers took 2,253 and 2,223, 2,824 and 2,246, and 2,522 and 2,624 µs per player-second.
