@@ -107,3 +107,6 @@ seeds and the test of the offline character fail.
 
 A login could precede the eviction of its offline character, and then entered the deleted room's zones. The test passed by
 the luck of its random stream, until another change shifted that. The eviction now runs before the login.
+That first fix missed a handler that waits, as for any `find_by_key`: the login overtook it, and `on_login` and
+`on_zone_enter` ran in the deleted room. The node now ignores an offline character's login, which its gateway repeats,
+while that handler waits. Delaying only the presence handlers would still have recorded the entry into the room's zones.

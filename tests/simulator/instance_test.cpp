@@ -17,6 +17,7 @@ constexpr const char* instance_world_text = R"(
   instances.flat = { id = 3, is_template = true, exit = { position_m = [1700, 300] } }
   zones.hall = { instance = "flat", area_m = [90, 90, 110, 110] }
   types.character.fields.hall_entry_count = { type = "integer" }
+  types.character.fields.has_waiting_eviction = { type = "boolean" }
   types.coin = { kind = "item" }
 )";
 
@@ -52,11 +53,13 @@ constexpr const char* instance_script_source = R"(
   end)
   define_action("delete_registry", function() nimbara.delete_object(nimbara.find_by_key("nimbara:instances")) end)
   define_action("expect_entries", function(actor, count) assert(actor.fields.hall_entry_count == count, actor.fields.hall_entry_count .. " entries") end)
+  define_action("delay_eviction", function(actor) actor.fields.has_waiting_eviction = true end)
   nimbara.on_zone_enter("hall", function(player) player.fields.hall_entry_count = player.fields.hall_entry_count + 1 end)
   nimbara.on_eviction("flat", function(object)
     if object.name == "rescued" then nimbara.teleport(object, {x = 7, y = 7}) end
     if object.name == "failing" then error("expected by the test") end
     if object.name == "refusing" then nimbara.refuse() end
+    if object.type == "character" and object.fields.has_waiting_eviction then nimbara.find_by_key("absent") end
   end)
 )";
 
@@ -239,6 +242,28 @@ TEST_P(InstanceTest, OfflineCharacterLogsInAtTheExitAfterARestartOfAllServers) {
   for (SimulatedHost* host : hosts) host->kill();
   for (SimulatedHost* host : hosts) host->restart();
   city.cluster.run_for(5s);
+  city.run_command(city.players[0], [](SimulatedPlayer& player) { player.log_in(); });
+  city.wait_until("the login", [&] { return run.get_client(0).is_logged_in(); });
+
+  EXPECT_EQ(run.get_pose(0).instance, InstanceId{});
+  run.wait_for_exit(0);
+  EXPECT_EQ(run.run_action(0, "expect_entries", {1}), proto::RESULT_OK);
+  city.expect_no_violations();
+}
+
+// The handler's query of a key takes a round trip to the log.
+TEST_P(InstanceTest, LoginFollowsAnEvictionWhoseHandlerWaits) {
+  InstanceRun run(6, GetParam());
+  ScriptedCity& city = run.city;
+  ASSERT_EQ(run.run_action(0, "create", {1}), proto::RESULT_OK);
+  ASSERT_EQ(run.run_action(0, "delay_eviction"), proto::RESULT_OK);
+  ASSERT_EQ(run.run_action(0, "move", {first_copy, run.get_id(0)}), proto::RESULT_OK);
+  city.run_command(city.players[0], [](SimulatedPlayer& player) { player.log_out(); });
+  city.cluster.run_for(10s);
+  ASSERT_EQ(city.find_owner(city.players[0].character), nullptr);
+  ASSERT_EQ(run.run_action(3, "delete", {first_copy}), proto::RESULT_OK);
+  city.cluster.run_for(2s);
+
   city.run_command(city.players[0], [](SimulatedPlayer& player) { player.log_in(); });
   city.wait_until("the login", [&] { return run.get_client(0).is_logged_in(); });
 

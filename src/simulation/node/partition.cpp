@@ -114,7 +114,8 @@ bool Partition::handle_input(proto::Input& input) {
   if (input.has_refresh() && inputs_.get_controllers().contains(ObjectId{input.character()}))
     fields_.confirm_update(ObjectId{input.character()});
   const ObjectId login_character{input.has_login() ? input.character() : 0};
-  if (inputs_.is_login_applicable(input)) scripts_.prepare_login(login_character);
+  // Gateways repeat a login.
+  if (inputs_.is_login_applicable(input) && !scripts_.prepare_login(login_character)) return true;
   if (!inputs_.handle_input(input)) return false;
   if (login_character != ObjectId{}) run_login_handlers(login_character);
   refresh_changed_roots();

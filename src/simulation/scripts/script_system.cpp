@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "game/actions/login.h"
 #include "game/transaction/custom_fields.h"
 #include "game/transaction/objects.h"
 
@@ -71,17 +72,21 @@ bool ScriptSystem::has_work(ObjectId id) const {
                                   !state.saved.script().timers().empty());
 }
 
-void ScriptSystem::prepare_login(ObjectId character) {
+bool ScriptSystem::prepare_login(ObjectId character) {
   jobs_.end_maintenance(character);
   // Otherwise the login would enter the zones of a deleted instance.
   if (const Object& root = writer_.get_store().get(character); evictions_.is_evictable(character) &&
                                                                !writer_.is_locked(root) &&
                                                                !context_.scripts.is_unavailable()) {
+    const bool is_offline = game::is_logged_out(root);
     std::ignore = evictions_.run_next_handler(parse_state(root));
+    if (is_offline && background_jobs_.is_waiting(character, {RetryKey::Type::eviction}))
+      return false;
   }
   const Instant start_time = context_.environment.get_time();
   fields_.update_with_contents(character, start_time + jobs_.get_remaining_burst_time());
   jobs_.record_spent_time(start_time);
+  return true;
 }
 
 bool ScriptSystem::prepare_action(ObjectId actor, bool is_privileged, game::ParsedAction& parsed) {

@@ -43,8 +43,9 @@ class ScriptSystem {
   // Returns whether the root must stay live.
   [[nodiscard]] bool has_work(ObjectId id) const;
 
-  // Call it before the login, after which the client receives the character's state.
-  void prepare_login(ObjectId character);
+  // Call it before the login, after which the client receives the character's state. Returns false
+  // while the login must wait for the character's eviction.
+  [[nodiscard]] bool prepare_login(ObjectId character);
   // Like ScriptActionRunner::prepare_action, and the action waits for the actor's first on_create.
   [[nodiscard]] bool prepare_action(ObjectId actor, bool is_privileged, game::ParsedAction& parsed);
   void handle_key_reply(const proto::KeyReply& reply) { claims_.handle_key_reply(reply); }
