@@ -77,8 +77,18 @@ test("the connect timeout doubles after each pass over the gateways, twice at mo
 test("a slow answer lengthens the timeout for 16 s", () => {
   const schedule = new RedialSchedule();
   const now = Math.floor(performance.now());
+  schedule.recordStandbyAnswer(now - 50, now);
   schedule.recordAnswer(now - 1500, now);
   assert.equal(schedule.getTimeoutFactor(6), 3);
   schedule.recordAnswer(now - 17_500, now - 16_000);
+  assert.equal(schedule.getTimeoutFactor(6), 1);
+});
+
+test("the timeout stays above the fastest answer after 16 s", () => {
+  const schedule = new RedialSchedule();
+  const now = Math.floor(performance.now());
+  schedule.recordAnswer(now - 17_500, now - 16_000);
+  assert.equal(schedule.getTimeoutFactor(6), 1.5);
+  schedule.recordStandbyAnswer(now - 50, now);
   assert.equal(schedule.getTimeoutFactor(6), 1);
 });
