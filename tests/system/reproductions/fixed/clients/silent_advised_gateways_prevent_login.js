@@ -2,6 +2,9 @@
 // redirect it dials the four advised gateways in turn without end, and never returns to the configured one, as
 // docs/reference/protocol.md says it does. --control has the advertised addresses refuse the connections instead.
 // Takes about 80 s.
+import { fromBinary } from "@bufbuild/protobuf";
+import { FromGatewaySchema } from "@nimbara/client/protocol";
+import { WebSocket } from "ws";
 import { Cluster, IS_CONTROL, ProxyGroup, expectEqual, waitUntil } from "../../harness/index.js";
 
 let proxies;
@@ -10,20 +13,25 @@ const cluster = await Cluster.start({ shardCount: 2, gatewayCount: 8, async conf
   gateways.forEach((_, index) => commandLines.get(`gateway-${index}`).push("--advertise", proxies.addresses[index]));
 } });
 
-// Finds a gateway of the other district, which redirects a login at the spawn point.
-const gateways = await waitUntil("each district has four gateways", async () => {
-  const redirectingGateways = [];
-  const advisedAddresses = new Set();
-  for (let index = 0; index < 32; ++index) {
-    const gateway = cluster.gateways[index % 8];
-    const client = await cluster.connectClient(`probe${index}`, { gateways: [gateway] });
-    const activeIndex = proxies.addresses.indexOf(client.activeGateway);
-    if (activeIndex >= 0) redirectingGateways.push(gateway);
-    advisedAddresses.add(cluster.gateways[activeIndex] ?? gateway);
-    await client.logout();
+// Finds a gateway that redirects a login at the spawn point to four other gateways.
+let probeCount = 0;
+const gateways = await waitUntil("a gateway redirects to four other gateways", async () => {
+  const index = probeCount++ % 8;
+  let advisedAddresses;
+  class ObservedWebSocket extends WebSocket {
+    constructor(address) {
+      super(address);
+      this.on("message", (bytes) => {
+        const message = fromBinary(FromGatewaySchema, new Uint8Array(bytes)).type;
+        if (message.case === "advice") advisedAddresses ??= message.value.addresses;
+      });
+    }
   }
-  const otherGateways = cluster.gateways.filter((gateway) => !advisedAddresses.has(gateway) && redirectingGateways.includes(gateway));
-  return otherGateways.length === 4 && otherGateways.slice(0, 1);
+  const gateways = [cluster.gateways[index]];
+  const client = await cluster.connectClient(`probe${probeCount}`, { gateways, WebSocket: ObservedWebSocket });
+  const isRedirected = proxies.addresses.includes(client.activeGateway);
+  await client.logout();
+  return isRedirected && advisedAddresses.length === 4 && !advisedAddresses.includes(proxies.addresses[index]) && gateways;
 });
 if (IS_CONTROL) for (const proxy of proxies.proxies) proxy.close();
 else proxies.stallTraffic();
