@@ -2,6 +2,7 @@
 // solid statue of 980,000 triangles, within the documented limit, each step takes seconds: the clock falls far below 10%, the
 // log takes the area from one node after another as hung, and a bystander's actions wait over 5 s. --control gives the statue
 // 3,200 triangles. With --report, 10 players report a position behind the statue instead.
+// Needs an idle machine.
 // Variants: --report
 import { IS_CONTROL, awaitResultCode, expectEqual, hasOption, sleep, teleportPlayer } from "../../harness/index.js";
 import { makeStatueLevel, startLevelCity } from "../../harness/levels.js";
@@ -25,7 +26,7 @@ while (performance.now() < startTime + 15_000) {
   await sleep(200);
 }
 const clockRate = (bystander.location.y - startY) / 2 / ((performance.now() - startTime) / 1000);
-const takeoverCount = cluster.listReplicaNames(0).map((name) => cluster.readLog(name)).join().match(/warning. session \d+ timed out/g)?.length ?? 0;
-console.log({ clockRate, takeoverCount, maxWaitMs });
-expectEqual("the broken limits", { isClockBelowFloor: clockRate < 0.09, hasLostAuthority: takeoverCount > 0, isInputOver5S: maxWaitMs > 5000 },
+const timeouts = cluster.listReplicaNames(0).map((name) => cluster.readLog(name)).join().match(/warning. session \d+ timed out.*/g) ?? [];
+console.log({ clockRate, timeouts, maxWaitMs });
+expectEqual("the broken limits", { isClockBelowFloor: clockRate < 0.09, hasLostAuthority: timeouts.length > 0, isInputOver5S: maxWaitMs > 5000 },
   { isClockBelowFloor: false, hasLostAuthority: false, isInputOver5S: false });
