@@ -55,3 +55,35 @@ The simulator's clock can now advance by a handler's instruction count. The firs
 the floor: with handlers of 100 ms the rate was 0.080. The deadline was compared with the time before
 the slice, and a handler can't be interrupted. A step now ends once a poll as long as a recent one
 would pass 9.5 slots. With 9 slots, handlers of 50 ms gave 0.126 and shed more than necessary.
+
+## The clock rate with 10,000 players
+
+Four runs on separate machines had a `clock_rate_min` of 0.976 to 0.988, from up to 33 players each. Their nodes stalled for 55 to 150 ms at times.
+
+**Method.** `CrowdedBorderTest`'s crowd with as many grapples as trades, syncs of 5 to 25 ms, and one node paused per second, for 70, 120 or 170 ms. Each duration ran with 10 seeds and phases.
+A temporary trace listed the slots of each player's steps, about 26,500 per run.
+
+**A wrong guess:** that a194c845, which saves transactions before a catch-up step, loses steps. With pauses of 120 ms, the lowest rate was 0.974 with and without it.
+
+**Lost and repeated steps.** A node that resumed handled its grants before its overdue steps, so an arriving character was up to three slots ahead of the partition. A grapple then coupled it to a local one.
+A group takes the steps of its steering root, so the other member lost or repeated the difference. A partition now takes its overdue steps, up to the grant's covered slot, before it adopts the groups (`PausedDestinationTest`).
+Delaying the action instead was not built: it needs a check wherever actions and scripts couple roots. A partition whose step is waiting for scripts or for the log still adopts at once.
+
+| Of 30 runs | Before | After |
+|---|---|---|
+| Couplings that lost or repeated steps | 20, in 13 runs | 0 |
+| Runs that violate P24 | 17 | 12 |
+| Lowest `clock_rate_min` | 0.964 | 0.964 |
+| Lowest `view_completeness` | 0.9994 | 0.9995 |
+
+**Late steps cause the rest, and the gate still fails.** The checker ends an interval at the first step that the leader appends 5 s or more after the interval's start. If that step is 120 ms late,
+the interval has 100 steps in 5.12 s, a rate of 0.977. The catch-up steps count for the next interval, which is then too fast. So any delay above 50 ms at an interval's end violates P24, although no step is lost.
+A pause of the leader has the same effect. The checker was not changed.
+
+The runs with 10,000 players were not traced, but three observations fit late steps:
+
+- Most reported intervals start within 150 ms of another one. Those that contain a lost step would start anywhere in the preceding 5 s.
+- `speed_ratio_max` mirrors `clock_rate_min`: 1.013 and 0.985, 1.012 and 0.988, 1.030 and 0.976, 1.022 and 0.979.
+- Only players were reported. Their intervals restart when they stop, so one ends in nearly every slot, while those of NPCs that keep moving all end together.
+
+A leader that paused for 200 ms also made five players lose five steps each, which matches the limit of four slots for a player's transit. That gives a rate of 0.95, which none of the four runs had.

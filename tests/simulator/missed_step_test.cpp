@@ -1,4 +1,5 @@
-// A change of owner that spans a slot boundary costs neither a move nor an action a second slot.
+// A change of owner that spans a slot boundary costs neither a move nor an action a second slot,
+// and costs no object a step.
 #include "tests/simulator/scripted_city.h"
 
 namespace nimbara {
@@ -64,6 +65,55 @@ TEST_P(MissedStepTest, SuccessorOfKilledNodeTakesTheMissedStep) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, MissedStepTest, testing::Range(34, 50, 2));
+
+// The parameter is the duration in ms for which the node of the grapple's target is paused.
+using PausedDestinationTest = testing::TestWithParam<int>;
+
+// Both characters walk north at the same speed, so a lost or repeated step changes their offset.
+TEST_P(PausedDestinationTest, CrossOwnerGrappleKeepsTheStepCountOfBothCharacters) {
+  for (const std::size_t actor_index : {0, 1}) {
+    SCOPED_TRACE(actor_index);
+    WorldBuilder builder = make_uniform_world();
+    const std::vector<ObjectId> characters{builder.add_character(make_pose(100, 100), 0),
+                                           builder.add_character(make_pose(100, 110), 0),
+                                           builder.add_character(make_pose(100, 120), 0)};
+    ScriptedCity city(1, builder.get_world(), characters);
+    city.place_object(characters[0], -0.5, -50);
+    city.place_object(characters[1], 0.5, -50);
+    city.cluster.run_for(4s);
+    for (const std::size_t index : {0, 1}) {
+      city.run_command(city.players[index], [](SimulatedPlayer& player) {
+        player.send_move({0, 1'000, 0});
+      });
+    }
+    const ObjectId actor = characters[actor_index];
+    const ObjectId target = characters[1 - actor_index];
+    const auto measure_offset = [&] {
+      city.cluster.run_for(500ms);
+      const Vector3 position = city.get_object(actor).pose.position;
+      city.wait_until("a saved step",
+                      [&] { return city.get_object(actor).pose.position != position; });
+      city.cluster.run_for(25ms);
+      return city.get_object(target).pose.position.y - city.get_object(actor).pose.position.y;
+    };
+    const std::int32_t expected_offset = measure_offset();
+
+    SimulatedHost* destination = city.find_owner(target);
+    ASSERT_NE(destination, city.find_owner(actor));
+    destination->pause();
+    city.cluster.run_for(1ms * GetParam() - 30ms);
+    const std::uint64_t sequence =
+        city.send_action(city.players[actor_index], make_action(target, "grapple {}"));
+    city.cluster.run_for(30ms);
+    destination->resume();
+    ASSERT_EQ(city.wait_for_result(city.players[actor_index], sequence), proto::RESULT_OK);
+
+    EXPECT_EQ(measure_offset(), expected_offset);
+    city.expect_no_violations();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, PausedDestinationTest, testing::Values(70, 120, 170));
 
 }  // namespace
 }  // namespace nimbara

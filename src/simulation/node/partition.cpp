@@ -73,6 +73,7 @@ void Partition::handle_scripts() {
 void Partition::adopt_objects(std::vector<Object> objects, const proto::Grant& grant,
                               MoveTable& moves) {
   const Slot covered_slot{grant.covered_slot()};
+  take_overdue_steps(std::min(covered_slot, context_.get_current_slot()));
   if (store_.get_object_count() == 0) {
     scheduler_.prepare_first_step(context_.environment.get_time(), covered_slot);
   }
@@ -182,19 +183,7 @@ Instant Partition::poll() {
       to_number(previous_slot) - to_number(scheduler_.get_covered_slot()));
   scripts_.get_timers().follow_clock(context_.step_duration * regressed_slot_count);
   for (const auto& [slot, root_ids] : movement_.take_resumed_roots()) catch_up(root_ids, slot);
-  if (can_start_step() && get_next_step_slot() <= current_slot &&
-      now >= scheduler_.get_earliest_step_time()) {
-    scheduler_.start_step(now, script_costs_.get_total_cost());
-    scripts_.start_step(get_successor(scheduler_.get_covered_slot()));
-  }
-  // Like steps, handlers wait for a log that has fallen behind.
-  if (scripts_.has_due_handlers() && (scheduler_.is_step_running() || can_start_step())) {
-    scripts_.run_slice();
-    refresh_changed_roots();
-  }
-  const bool awaits_handlers = scripts_.has_due_handlers() &&
-                               scheduler_.can_await_next_poll(context_.environment.get_time());
-  if (scheduler_.is_step_running() && !has_script_work() && !awaits_handlers) finish_step();
+  poll_step(now, current_slot);
   if (now >= planner_.get_bulk_departure_time()) {
     refresh_changed_roots();
     hand_off(planner_.plan_bulk_departures());
@@ -315,6 +304,34 @@ void Partition::catch_up(std::vector<ObjectId> root_ids, Slot covered_slot) {
     writer_.send_batch(proto::BATCH_CATCH_UP, slot);
   }
   scripts_.get_presence().record_zone_changes(member_ids);
+}
+
+// The members of a group take the steps of its steering root. If roots with different covered
+// slots were coupled, the other members would therefore lose or repeat steps.
+void Partition::take_overdue_steps(Slot last_slot) {
+  while (scheduler_.get_covered_slot() < last_slot && !scheduler_.is_step_running()) {
+    const Slot previous_slot = scheduler_.get_covered_slot();
+    refresh_changed_roots();
+    poll_step(context_.environment.get_time(), context_.get_current_slot());
+    if (scheduler_.get_covered_slot() == previous_slot) return;
+  }
+}
+
+// Starts the next step if it is due, runs one slice of handlers, and finishes the step if possible.
+void Partition::poll_step(Instant now, Slot current_slot) {
+  if (can_start_step() && get_next_step_slot() <= current_slot &&
+      now >= scheduler_.get_earliest_step_time()) {
+    scheduler_.start_step(now, script_costs_.get_total_cost());
+    scripts_.start_step(get_successor(scheduler_.get_covered_slot()));
+  }
+  // Like steps, handlers wait for a log that has fallen behind.
+  if (scripts_.has_due_handlers() && (scheduler_.is_step_running() || can_start_step())) {
+    scripts_.run_slice();
+    refresh_changed_roots();
+  }
+  const bool awaits_handlers = scripts_.has_due_handlers() &&
+                               scheduler_.can_await_next_poll(context_.environment.get_time());
+  if (scheduler_.is_step_running() && !has_script_work() && !awaits_handlers) finish_step();
 }
 
 bool Partition::can_start_step() { return !scheduler_.is_step_running() && !window_.is_full(); }

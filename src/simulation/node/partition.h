@@ -59,6 +59,8 @@ class Partition {
   void refresh_changed_roots();
   void refresh_scripts(const Object& root, CreationGate::Cause cause = CreationGate::Cause::change);
   void catch_up(std::vector<ObjectId> root_ids, Slot covered_slot);
+  void take_overdue_steps(Slot last_slot);
+  void poll_step(Instant now, Slot current_slot);
   [[nodiscard]] bool can_start_step();
   [[nodiscard]] Slot get_next_step_slot() const;
   // Returns Instant::max() if no early step is outstanding or allowed.
