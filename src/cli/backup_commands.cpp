@@ -284,12 +284,18 @@ void run_restore(const RestoreArguments& arguments) {
   const std::filesystem::path root = (directory.get_root() / "").lexically_normal().parent_path();
   const DownloadDirectory copy(root.parent_path() /
                                fmt::format(".{}.nimbara-download", root.filename().string()));
-  files.secret_files = backup::download_backup({.settings = *files.bucket,
-                                                .run_id = arguments.bucket.run_id,
-                                                .time_us = arguments.time_us,
-                                                .check_interruption = check_interruption},
-                                               copy.get_path())
-                           .secret_files;
+  backup::Download download = backup::download_backup({.settings = *files.bucket,
+                                                       .run_id = arguments.bucket.run_id,
+                                                       .time_us = arguments.time_us,
+                                                       .check_interruption = check_interruption},
+                                                      copy.get_path());
+  files.secret_files = std::move(download.secret_files);
+  if (const auto& file = download.concurrent_file; file && arguments.bucket.run_id.empty()) {
+    std::cerr << fmt::format(
+        "warning: another machine's backup has written to the bucket too, up to {}. If the new "
+        "city lacks world files or secrets, copy them from a further restore with --run {}\n",
+        history::format_time(file->end_time_us), file->run.format_id());
+  }
   RestoreArguments local_arguments = arguments;
   local_arguments.source = copy.get_path();
   restore_local_source(local_arguments, files, check_interruption);

@@ -7,7 +7,6 @@
 #include <thread>
 
 #include "net/files.h"
-#include "operations/bucket/bucket_catalog.h"
 #include "operations/bucket/bucket_client.h"
 #include "operations/history/service/erasure_list.h"
 #include "storage/files.h"
@@ -48,7 +47,7 @@ class Downloader {
     }
     download_erasures();
     CityFiles secret_files = download_secrets();
-    return {std::move(secret_files), has_damage_};
+    return {std::move(secret_files), has_damage_, bucket::find_concurrent_run(files_)};
   }
 
   void cancel_requests() { is_cancelled_ = true; }

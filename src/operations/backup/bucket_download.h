@@ -3,6 +3,7 @@
 
 #include "operations/backup/backup_file.h"
 #include "operations/backup/city_files.h"
+#include "operations/bucket/bucket_catalog.h"
 #include "operations/bucket/bucket_settings.h"
 
 namespace nimbara::backup {
@@ -18,6 +19,7 @@ struct DownloadOptions {
 struct Download {
   CityFiles secret_files;
   bool has_damage = false;
+  std::optional<bucket::FileName> concurrent_file;  // The result of find_concurrent_run.
 };
 
 // Fills the empty `directory`. It logs each damaged object, and leaves its file empty, so that a

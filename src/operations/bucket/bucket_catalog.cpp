@@ -249,4 +249,15 @@ std::size_t find_first_needed_file(const std::vector<FileName>& files,
   return find_base_file(files, start - files.begin(), limit_us);
 }
 
+std::optional<FileName> find_concurrent_run(const std::vector<FileName>& files) {
+  const auto first_file = std::ranges::find(files, files.back().run, &FileName::run);
+  if (first_file == files.begin()) return std::nullopt;
+  const FileName& other_file = *std::prev(first_file);
+  if (other_file.run.log_id != first_file->run.log_id ||
+      other_file.end_time_us <= first_file->end_time_us) {
+    return std::nullopt;
+  }
+  return other_file;
+}
+
 }  // namespace nimbara::bucket

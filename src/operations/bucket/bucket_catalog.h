@@ -93,4 +93,8 @@ class BucketCatalog {
 [[nodiscard]] std::size_t find_first_needed_file(const std::vector<FileName>& files,
                                                  std::optional<std::int64_t> time_us);
 
+// Returns the last file of the newest run that has written beside the last run of `files`, a result
+// of list_files. Its machine may have other world files and secrets.
+[[nodiscard]] std::optional<FileName> find_concurrent_run(const std::vector<FileName>& files);
+
 }  // namespace nimbara::bucket

@@ -61,6 +61,19 @@ class BucketCatalogTest : public testing::Test {
   std::vector<std::string> names;
 };
 
+TEST_F(BucketCatalogTest, FindsTheRunOfAnotherMachineButNotThatBeforeARestart) {
+  const auto find_file = [&] { return find_concurrent_run(BucketCatalog(names).list_files(1)); };
+  add_files(first_run, 1, "Hi");
+  EXPECT_EQ(find_file(), std::nullopt);
+  add_files(second_run, 3, "Hii");
+  EXPECT_EQ(find_file(), std::nullopt);
+
+  add_files(first_run, 3, "ii");
+  EXPECT_EQ(find_file(), make_file(first_run, 4, 'i'));
+  add_files(first_run, 5, "ii");
+  EXPECT_EQ(find_file(), make_file(second_run, 5, 'i'));
+}
+
 TEST_F(BucketCatalogTest, IgnoresIncompleteFilesAndForeignNames) {
   add_files(first_run, 1, "Hi");
   FileName file = make_file(first_run, 3, 'H');
