@@ -497,7 +497,7 @@ class BackupProcess final : public history::FollowerProcess, private history::Lo
       space_->read_directory();
       monitor_->set_error("space", "");
     } else {
-      space_->add_file(last_number_, /*is_full=*/false);
+      space_->add_increment(last_number_);
     }
     std::ignore = space_->make_room();  // The next poll acts on a shortage.
     monitor_->report_file(*saved_time_us_);

@@ -4,6 +4,7 @@
 
 #include "core/toml_document.h"
 #include "net/files.h"
+#include "operations/backup/city_files.h"
 #include "operations/history/database/time_text.h"
 #include "operations/history/service/configuration_values.h"
 #include "operations/launcher/deployment.h"
@@ -12,14 +13,21 @@ namespace nimbara::backup {
 namespace {
 
 constexpr std::uint64_t default_max_byte_count = 20'000'000'000;
+// A forgotten unit, or "0" for no limit, would remove every chain but the newest.
+constexpr std::uint64_t min_size_limit_byte_count = 1'000'000;
 
-bool read_backup_field(std::string_view key, const toml::node& value, BackupSettings& settings) {
+bool read_backup_field(const std::filesystem::path& cluster_directory, std::string_view key,
+                       const toml::node& value, BackupSettings& settings) {
   ContinuousOptions& options = settings.options;
   if (key == "directory") {
     settings.directory = history::read_string(value);
     if (settings.directory.native().find("://") != std::string::npos) {
       throw std::invalid_argument(
           "expected a path in the local file system; `nimbara backup-bucket` adds a bucket");
+    }
+    if (is_world_directory(cluster_directory, cluster_directory / settings.directory)) {
+      throw std::invalid_argument(
+          "expected a path outside the world's directories, whose files the backup copies");
     }
   } else if (key == "interval") {
     options.increment_interval = parse_backup_duration(history::read_string(value));
@@ -29,6 +37,8 @@ bool read_backup_field(std::string_view key, const toml::node& value, BackupSett
     options.retention = parse_backup_duration(history::read_string(value));
   } else if (key == "max_size") {
     options.space.max_byte_count = history::read_size(value);
+    if (options.space.max_byte_count < min_size_limit_byte_count)
+      throw std::invalid_argument(R"(expected a size of at least 1MB with its unit, like "20GB")");
   } else if (key == "min_free_size") {
     options.space.min_free_byte_count = history::read_size(value);
   } else {
@@ -48,7 +58,7 @@ BackupSettings load_backup_settings(const std::filesystem::path& cluster_directo
     const toml::table root = parse_toml_document(text);
     if (const toml::node* table = root.get("backup")) {
       history::read_table(*table, "backup", [&](std::string_view key, const toml::node& value) {
-        return read_backup_field(key, value, settings);
+        return read_backup_field(cluster_directory, key, value, settings);
       });
     }
   } catch (const toml::parse_error& error) {

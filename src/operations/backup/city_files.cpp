@@ -1,6 +1,7 @@
 #include "operations/backup/city_files.h"
 
 #include <fmt/core.h>
+#include <google/protobuf/stubs/common.h>
 #include <sys/stat.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
@@ -112,6 +113,13 @@ void collect_named_files(const toml::node& node, std::set<std::string>& paths) {
 
 bool is_configuration_file(std::string_view path) { return is_among(configuration_names, path); }
 
+bool is_world_directory(const storage::Path& cluster_directory, const storage::Path& directory) {
+  // It reads no file system, so an unavailable volume does not prevent the start of `up`.
+  const fs::path path = fs::absolute(directory).lexically_normal().lexically_relative(
+      fs::absolute(cluster_directory).lexically_normal());
+  return !path.empty() && is_among(world_directory_names, path.begin()->native());
+}
+
 bool is_inner_path(const storage::Path& path) {
   return path.has_filename() && path.is_relative() && path == path.lexically_normal() &&
          *path.begin() != ".." && path != ".";
@@ -131,6 +139,11 @@ CityFileExporter::Snapshot CityFileExporter::read_snapshot(const storage::Path& 
     const std::int64_t time_ns = status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec;
     snapshot.change_time_us = std::max(snapshot.change_time_us, time_ns / 1'000);
     if (S_ISDIR(status.st_mode)) return;
+    // Protobuf writes such a string, but refuses to parse the block that has it.
+    if (!google::protobuf::internal::IsStructurallyValidUTF8(path.native())) {
+      snapshot.omitted_path = path;
+      return;
+    }
     byte_count += status.st_size;
     if (byte_count > max_city_file_byte_count ||
         snapshot.fingerprints.size() == max_city_file_count) {
@@ -160,6 +173,10 @@ std::string CityFileExporter::export_files(BackupWriter& writer, proto::BackupMa
         [root = root_, base = manifest.is_full() ? Fingerprints()
                                                  : exported_fingerprints_.value_or(Fingerprints())](
             Heartbeat& heartbeat) { return read_snapshot(root, base, heartbeat); });
+    if (!snapshot.omitted_path.empty()) {
+      error_text = fmt::format("the backup omits {}, because its path is not UTF-8; rename it",
+                               (root_ / snapshot.omitted_path).string());
+    }
   } catch (const std::runtime_error& error) {
     // The list is then empty, because `up` would apply outdated files to a restored world.
     error_text = fmt::format("{}, so the backup has no world files", error.what());

@@ -17,6 +17,9 @@ using CityFiles = std::map<std::string, std::string>;
 inline constexpr std::uint64_t max_city_file_byte_count = std::uint64_t{2} << 30U;  // In total.
 
 [[nodiscard]] bool is_configuration_file(std::string_view path);
+// Returns whether a backup has every visible file below `directory`.
+[[nodiscard]] bool is_world_directory(const storage::Path& cluster_directory,
+                                      const storage::Path& directory);
 
 // A full file gets all world and configuration files, and an increment those that have changed.
 class CityFileExporter {
@@ -24,7 +27,7 @@ class CityFileExporter {
   // An empty `cluster_directory` has no files.
   explicit CityFileExporter(storage::Path cluster_directory);
 
-  // Returns why the file lacks them, or "". Throws the errors of `writer`.
+  // Returns why the file lacks any of them, or "". Throws the errors of `writer`.
   [[nodiscard]] std::string export_files(BackupWriter& writer, proto::BackupManifest& manifest);
 
  private:
@@ -33,6 +36,7 @@ class CityFileExporter {
     Fingerprints fingerprints;
     CityFiles changed_files;
     std::int64_t change_time_us = 0;
+    storage::Path omitted_path;  // One of those that are not UTF-8, if any.
   };
 
   [[nodiscard]] static Snapshot read_snapshot(const storage::Path& root, const Fingerprints& base,

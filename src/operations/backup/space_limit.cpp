@@ -12,6 +12,8 @@ namespace {
 
 // After the removal of a chain, the others still take three quarters of the limit.
 constexpr std::uint64_t target_chain_count = 4;
+// Per increment. With the default intervals, all of a chain's 8,640 files are checked within 90 s.
+constexpr std::size_t max_checked_file_count = 1'000;
 
 bool is_intact_full_file(storage::FileSystem& file_system, const storage::Path& path) try {
   return BackupReader(file_system, path).get_manifest().is_full();
@@ -35,8 +37,34 @@ SpaceLimiter::SpaceLimiter(storage::FileSystem& file_system, storage::Path direc
 void SpaceLimiter::read_directory() {
   chains_.clear();
   byte_count_ = 0;
+  is_chain_broken_ = false;
   for (const auto number : storage::list_numbered_files(file_system_, directory_, backup_extension))
     add_file(number, is_intact_full_file(file_system_, get_path(number)));
+}
+
+void SpaceLimiter::add_increment(std::uint64_t number) {
+  add_file(number, /*is_full=*/false);
+  if (is_chain_broken_) return;
+  const std::optional<storage::Path> path = find_deleted_file();
+  if (!path) return;
+  spdlog::error("{} was deleted, but the later files need it; starting a new full file",
+                path->string());
+  read_directory();  // The former sizes would make max_size remove intact chains.
+  is_chain_broken_ = true;
+}
+
+// Checks the newest chain's full file, and its other files in rotation.
+std::optional<storage::Path> SpaceLimiter::find_deleted_file() {
+  if (chains_.empty()) return std::nullopt;
+  const std::vector<std::uint64_t>& numbers = chains_.back().numbers;
+  storage::Path path = get_path(numbers.front());
+  for (auto count = std::min(numbers.size(), max_checked_file_count); std::filesystem::exists(path);
+       --count) {
+    if (count == 0) return std::nullopt;
+    checked_index_ = (checked_index_ + 1) % numbers.size();
+    path = get_path(numbers[checked_index_]);
+  }
+  return path;
 }
 
 void SpaceLimiter::add_file(std::uint64_t number, bool is_full) {
@@ -51,6 +79,7 @@ void SpaceLimiter::add_file(std::uint64_t number, bool is_full) {
 
 // Full files never take more than half of the written bytes, however low the limit is.
 bool SpaceLimiter::needs_full_file() const {
+  if (is_chain_broken_) return true;
   if (chains_.empty()) return false;
   const Chain& chain = chains_.back();
   const std::uint64_t limit = std::min(limits_.max_byte_count, usable_byte_count_);

@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 #include <limits>
+#include <optional>
 
 #include "storage/file_system.h"
 
@@ -30,9 +31,11 @@ class SpaceLimiter {
 
   // Call it at the start, and after another component has removed files.
   void read_directory();
-  void add_file(std::uint64_t number, bool is_full);
+  // Also looks for deleted files of the newest chain.
+  void add_increment(std::uint64_t number);
 
-  // Returns whether the newest chain should end, so that it can be removed in time.
+  // Returns whether the newest chain should end, so that it can be removed in time, or because it
+  // has lost a file.
   [[nodiscard]] bool needs_full_file() const;
   // Returns the size of the newest full file, or 0.
   [[nodiscard]] std::uint64_t get_full_byte_count() const;
@@ -51,6 +54,8 @@ class SpaceLimiter {
   };
 
   [[nodiscard]] storage::Path get_path(std::uint64_t number) const;
+  void add_file(std::uint64_t number, bool is_full);
+  [[nodiscard]] std::optional<storage::Path> find_deleted_file();
   void remove_oldest_chain();
 
   storage::FileSystem& file_system_;
@@ -58,7 +63,9 @@ class SpaceLimiter {
   SpaceLimits limits_;
   SpaceReader read_available_;
   std::deque<Chain> chains_;
-  std::uint64_t byte_count_ = 0;  // Of all chains.
+  std::uint64_t byte_count_ = 0;   // Of all chains.
+  std::size_t checked_index_ = 0;  // In the newest chain; find_deleted_file continues after it.
+  bool is_chain_broken_ = false;
   // What they may take of the volume, as of the last make_room.
   std::uint64_t usable_byte_count_ = std::numeric_limits<std::uint64_t>::max();
 };

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import fs from "node:fs";
 import { test } from "node:test";
-import { requireCommand, waitUntil } from "../reproductions/harness/index.js";
+import { requireCommand, runCommand, waitUntil } from "../reproductions/harness/index.js";
 import { exitAfterTests, expectRefusal, TradingCity, WORLD_FILES } from "./trading_city.js";
 
 const SMALL_CLUSTER = ["--replica-count", 1, "--simulation-node-count", 1, "--gateway-count", 1];
@@ -51,6 +51,17 @@ await test("the default backup", async (context) => {
     assert.ok(!fs.existsSync(`${latest.directory}/client/logo.png`));
     assert.ok(latest.readFile("cluster.toml").includes(city.gateways[0]));
     assert.match(latest.readFile("cluster.toml"), /\[backup\]\ninterval = .0.5s./);
+  });
+
+  await context.test("starts a new chain after the deletion of its files", async () => {
+    for (const name of city.listBackupFiles()) fs.rmSync(`${city.directory}/backup/${name}`);
+    await waitUntil("the backup can be restored", async () => /can restore:\n +\d/.test(Object.values(await runCommand("verify-backup", `${city.directory}/backup`)).join("\n")));
+    const timeMs = Math.floor(await city.waitForBackup());
+
+    const restored = await TradingCity.restore(`${city.directory}/backup`, ...SMALL_CLUSTER);
+    await restored.startCity();
+    await restored.checkTrades(city, timeMs - 1);
+    await restored.stop();
   });
 
   await context.test("pauses below min_free_size, and keeps its files", async () => {

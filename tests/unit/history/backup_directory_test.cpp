@@ -3,6 +3,7 @@
 
 #include <fstream>
 
+#include "operations/backup/backup_settings.h"
 #include "operations/backup/city_files.h"
 #include "operations/backup/space_limit.h"
 #include "storage/files.h"
@@ -110,6 +111,60 @@ TEST_F(BackupDirectoryTest, AChainEndsAtAQuarterOfASmallVolume) {
   }
 }
 
+TEST_F(BackupDirectoryTest, AChainEndsAfterTheDeletionOfAnyOfItsFiles) {
+  for (const int deleted_offset : {0, 1, 2}) {
+    const std::uint64_t full_number = last_number + 1;
+    write_backup_files("Fii");
+    SpaceLimiter limiter = make_limiter({});
+    const auto add_increment = [&] {
+      write_backup_files("i");
+      limiter.add_increment(last_number);
+    };
+    add_increment();
+    EXPECT_FALSE(limiter.needs_full_file());
+
+    fs::remove(get_backup_path(full_number + deleted_offset));
+    add_increment();
+    EXPECT_TRUE(limiter.needs_full_file()) << deleted_offset;
+    add_increment();
+    EXPECT_TRUE(limiter.needs_full_file()) << deleted_offset;
+
+    write_backup_files("F");
+    limiter.read_directory();
+    fs::remove(get_backup_path(last_number - 1));
+    add_increment();
+    EXPECT_FALSE(limiter.needs_full_file());
+  }
+}
+
+TEST_F(BackupDirectoryTest, TheDirectoryMayNotBeAmongTheWorldFiles) {
+  const auto load_directory = [&](const std::string& path) {
+    write_city_file("cluster.toml", "[backup]\ndirectory = '" + path + "'");
+    return load_backup_settings(city.get_path()).directory;
+  };
+  for (const std::string& path : std::vector<std::string>{
+           "world/backups", "./client/", "a/../scripts/a", city.get_path() / "world/backups"}) {
+    EXPECT_THAT([&] { load_directory(path); },
+                testing::ThrowsMessage<std::runtime_error>(
+                    testing::HasSubstr("line 2: backup.directory: expected a path outside")));
+  }
+  for (const char* path : {"worlds", "backups/world", "../world", "/world"})
+    EXPECT_EQ(load_directory(path), city.get_path() / path);
+}
+
+TEST_F(BackupDirectoryTest, ASizeLimitWithoutAUnitIsRefused) {
+  const auto load_limit = [&](const std::string& size) {
+    write_city_file("cluster.toml", "[backup]\nmax_size = '" + size + "'");
+    return load_backup_settings(city.get_path()).options.space.max_byte_count;
+  };
+  for (const char* size : {"0", "20", "20000"}) {
+    EXPECT_THAT([&] { load_limit(size); },
+                testing::ThrowsMessage<std::runtime_error>(
+                    testing::HasSubstr("line 2: backup.max_size: expected a size of at least")));
+  }
+  EXPECT_EQ(load_limit("1 mb"), 1'000'000);
+}
+
 TEST_F(BackupDirectoryTest, HasTheWorldAndTheConfigurationButNoDataOrSecret) {
   CityFiles expected_files;
   for (const char* path : {"world.toml", "cluster.toml", "login.toml", "scripts/a/b.lua",
@@ -155,6 +210,19 @@ TEST_F(BackupDirectoryTest, UnreadableWorldFilesAreOmittedRatherThanOutdated) {
   fs::remove(city.get_path() / "large.bin");
   write_backup_files("i");
   EXPECT_EQ(extract_latest_files(), (CityFiles{{"world.toml", "1"}}));
+}
+
+TEST_F(BackupDirectoryTest, APathThatIsNotUtf8IsOmittedAndReported) {
+  const CityFiles expected_files{{"world.toml", "1"}, {"maps/caf\xC3\xA9.png", "2"}};
+  for (const auto& [path, contents] : expected_files) write_city_file(path, contents);
+  write_city_file("maps/caf\xE9.png", "3");
+
+  for (const bool is_full : {true, false}) {
+    EXPECT_THAT(write_backup_file(is_full), testing::HasSubstr("maps/caf\xE9.png"));
+    EXPECT_EQ(extract_latest_files(), expected_files);
+  }
+  fs::remove(city.get_path() / "maps/caf\xE9.png");
+  write_backup_files("i");
 }
 
 TEST_F(BackupDirectoryTest, ARestoreRefusesAPathOutsideTheWorld) {
