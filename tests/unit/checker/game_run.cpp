@@ -20,10 +20,12 @@ std::string serialize_text(const std::string& text) {
   return message.SerializeAsString();
 }
 
-proto::CreateWorld make_world() {
+proto::CreateWorld make_world(InstanceId portal_instance) {
   proto::CreateWorld world;
   *world.mutable_definition() = make_world_definition(1000);
   *world.mutable_definition()->add_spawn_points() = to_proto(make_pose(10, 10));
+  if (portal_instance != InstanceId{})
+    world.mutable_definition()->add_instance_templates()->set_instance(1);
   world.mutable_definition()->set_content(serialize_text<proto::Content>(
       "types { name: 'bread' kind: KIND_ITEM max_stack_size: 10 } "
       "channels { name: 'taxi' is_open: true } scripts { source: '-- No hook.' }"));
@@ -42,7 +44,9 @@ proto::CreateWorld make_world() {
         serialize_text<proto::ControllerState>("channels: 'radio'"));
   }
   add_object(game::make_door(portal_id, make_pose(100, 103)),
-             "is_open: true lock_name: 'home' destination { position { x: 9000 y: 9000 } }");
+             fmt::format("is_open: true lock_name: 'home' "
+                         "destination {{ instance: {} position {{ x: 9000 y: 9000 }} }}",
+                         to_number(portal_instance)));
   add_object(game::make_shop(shop_id, make_pose(100, 98), 100), "");
   add_object(game::make_container(locked_container_id, make_pose(100, 99)),
              "lock_name: 'home' is_locked: true");
@@ -66,8 +70,8 @@ proto::CreateWorld make_world() {
 
 }  // namespace
 
-GameRun::GameRun(const std::vector<level::Triangle>& level_triangles) {
-  history.harness = {.initial_world = make_world(),
+GameRun::GameRun(const std::vector<level::Triangle>& level_triangles, InstanceId portal_instance) {
+  history.harness = {.initial_world = make_world(portal_instance),
                      .load_start_time = get_step_time(0),
                      .load_end_time = get_step_time(400),
                      .drain_end_time = get_step_time(400)};

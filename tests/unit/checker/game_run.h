@@ -22,7 +22,9 @@ inline constexpr ObjectId inner_container_id{15};   // Behind the portal.
 
 class GameRun {
  public:
-  explicit GameRun(const std::vector<level::Triangle>& level_triangles = {});
+  // Unless `portal_instance` is 0, it is a copy of template 1.
+  explicit GameRun(const std::vector<level::Triangle>& level_triangles = {},
+                   InstanceId portal_instance = {});
 
   // Saves the action in the next slot. Its client sends it 20 ms earlier, and has the result 5 ms
   // later. With `refusal` the node answers with that code. The result stays valid.

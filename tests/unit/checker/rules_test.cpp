@@ -90,6 +90,29 @@ TEST(RulesTest, DetectsRefusalOfValidActionUnderOneOwner) {
   }
 }
 
+TEST(RulesTest, AcceptsRefusalOfAPortalOnlyIfItsInstanceIsDeleted) {
+  // The portal leads to offset 9 of page 4,096.
+  for (const auto& [page_text, is_deleted] :
+       {std::pair{"created_count: 9", false},
+        {"created_count: 10 existing_offsets: [3, 9]", false},
+        {"created_count: 10 existing_bitmap: '\\000\\002'", false},
+        {"created_count: 10 existing_offsets: 3", true},
+        {"created_count: 10 existing_bitmap: '\\377\\001'", true}}) {
+    SCOPED_TRACE(page_text);
+    GameRun run({}, InstanceId{(1U << 24U) + 9});
+    proto::InstancePage page;
+    ASSERT_TRUE(google::protobuf::TextFormat::ParseFromString(page_text, &page));
+    proto::WorldField& field =
+        *run.run_action(actor_id, {}, "join_channel { name: 'taxi' }").add_world_fields();
+    field.set_name("instances:4096");
+    field.set_value(page.SerializeAsString());
+    run.run_action(actor_id, portal_id, "enter {}", RESULT_OUT_OF_RANGE);
+    for (const auto& violations : {run.list_safety_violations(), run.list_timed_violations()})
+      EXPECT_THAT(violations, testing::Conditional(is_deleted, IsEmpty(),
+                                                   ElementsAre(HasSubstr("without a cause"))));
+  }
+}
+
 TEST(RulesTest, AcceptsOnlyCodeThatHasCause) {
   for (const ActionCase& action : invalid_actions) {
     SCOPED_TRACE(action.text);

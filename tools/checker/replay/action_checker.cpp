@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "tools/checker/replay/world_field_checker.h"
+
 namespace nimbara::bench {
 namespace {
 
@@ -89,7 +91,8 @@ Ruling ActionChecker::make_ruling(ObjectId actor, const proto::Action& action,
       {state_.shard->definition, state_.shard->content, state_.timeline.scripted_trades,
        find_snapshot, std::max<std::int64_t>(min_time_us - world_clock_tolerance_us, 0),
        max_time_us + world_clock_tolerance_us, &offer_states_, find_obstruction,
-       std::bind_front(&ObstacleChecker::may_obstruct_body, &obstacles_)});
+       std::bind_front(&ObstacleChecker::may_obstruct_body, &obstacles_),
+       std::bind_front(is_deleted_instance, std::cref(*state_.shard))});
   // A node that can't load the scripts refuses every action.
   if (has_scripts && !state_.timeline.scripted_trades)
     ruling.refusal_codes.insert(proto::RESULT_SCRIPT_ERROR);

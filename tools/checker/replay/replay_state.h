@@ -122,6 +122,7 @@ struct ReplayedShard {
   std::map<std::pair<ShardId, std::uint64_t>, proto::ForwardedMessage> forwarded_messages;
   std::map<ObjectId, proto::Tombstone> tombstones;
   std::map<ObjectId, std::string> remote_keys;
+  std::map<std::string, std::string> world_field_values;  // By name.
   struct PlayerSlot {
     std::uint64_t ticket = 0;
     bool is_used = false;  // By a login in this shard.

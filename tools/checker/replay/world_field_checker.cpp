@@ -1,17 +1,33 @@
 #include "tools/checker/replay/world_field_checker.h"
 
 #include <algorithm>
+#include <climits>
 
 namespace nimbara::bench {
 namespace {
 
 constexpr std::uint32_t first_observing_rules_version = 6;
+constexpr std::uint32_t instance_page_size = 4'096;
 
 auto to_assignment(const proto::WorldField& field) {
   return std::tuple(field.name(), field.version(), field.writer(), field.value());
 }
 
 }  // namespace
+
+bool is_deleted_instance(const ReplayedShard& shard, InstanceId instance) {
+  const auto value = shard.world_field_values.find(
+      fmt::format("instances:{}", to_number(instance) / instance_page_size));
+  proto::InstancePage page;
+  if (value == shard.world_field_values.end() || !page.ParseFromString(value->second)) return false;
+  const std::uint32_t offset = to_number(instance) % instance_page_size;
+  const std::string& bitmap = page.existing_bitmap();
+  const bool is_in_bitmap =
+      offset / CHAR_BIT < bitmap.size() &&
+      (static_cast<std::uint8_t>(bitmap[offset / CHAR_BIT]) & 1U << (offset % CHAR_BIT)) != 0;
+  return offset < page.created_count() && !is_in_bitmap &&
+         !std::ranges::binary_search(page.existing_offsets(), offset);
+}
 
 void WorldFieldChecker::apply_record(const proto::Record& record) {
   for (const proto::Transaction& transaction : record.session_record().batch().transactions())
@@ -66,6 +82,7 @@ void WorldFieldChecker::save_field(const proto::WorldField& field) {
   const Assignment assignment = to_assignment(field);
   shard.first_indexes.emplace(assignment, state_.index);
   shard.fields[field.name()] = std::max(shard.fields[field.name()], assignment);
+  state_.shard->world_field_values[field.name()] = std::get<3>(shard.fields[field.name()]);
 }
 
 }  // namespace nimbara::bench

@@ -7,6 +7,9 @@
 
 namespace nimbara::bench {
 
+// Returns whether the table of instances that `shard` has saved shows `instance` as deleted.
+[[nodiscard]] bool is_deleted_instance(const ReplayedShard& shard, InstanceId instance);
+
 class WorldFieldChecker {
  public:
   explicit WorldFieldChecker(ReplayState& state) : state_(state) {}

@@ -24,6 +24,7 @@ struct RuleContext {
   const OfferStates* offer_states = nullptr;
   std::function<Obstruction(ObjectId actor, ObjectId target, bool pulls_body)> find_obstruction;
   std::function<bool(InstanceId instance, Vector3 start, Vector3 end)> may_obstruct_body;
+  std::function<bool(InstanceId instance)> is_deleted_instance;
 };
 
 // How much of Ruling::effects a successful action must have.

@@ -130,10 +130,9 @@ void verify_entry(ActionVerifier& verifier) {
   }
   // The offset of another member may lead outside the city.
   verifier.allow_refusal(!verifier.actor.details->data.links().empty(), RESULT_OUT_OF_RANGE);
-  // A script may have deleted a copy of a template.
+  const auto& is_deleted_instance = verifier.context.is_deleted_instance;
   const InstanceId instance{portal.destination().instance()};
-  verifier.allow_refusal(resolve_instance(verifier.context.definition, instance) != instance,
-                         RESULT_OUT_OF_RANGE);
+  verifier.allow_refusal(is_deleted_instance && is_deleted_instance(instance), RESULT_OUT_OF_RANGE);
   teleport_actor(verifier, portal.destination());
 }
 
