@@ -9,6 +9,7 @@ import { EXECUTABLE } from "../typescript/local_city.js";
 import { runCommand, runInCity, waitForBackupFile, waitUntil } from "./console_city.js";
 
 const NODE_OPTIONS = ["--simulation-node-count", "1"];
+const MAX_PACER_INTERVAL_MS = 750; // That of the actions in sdk/cpp/client.cpp.
 
 // Each payment is 10, and `detail` is the balance after it.
 function pay(city, key) {
@@ -99,12 +100,21 @@ await test("the console's database in a backup", (context) => runInCity({ initOp
     const mints = Array.from({ length: 10 }, () => original.runOperation("mint", { account: "carl", amount: 1, reason: "a test" }));
     try {
       await waitUntil("all are saved", async () => (await listResults(original)).length === 10);
-      // The sender saves this operation in a later poll, so it has sent the others by then, unless its pacer holds the last ones.
-      mints.push(original.runOperation("revive", { account: "carl" }));
-      await waitUntil("all are sent", async () => (await original.get("log")).body.operations[0].command === "revive");
+      // Once the sender has saved a further operation, it has finished each earlier poll.
+      const awaitNextPoll = async () => {
+        const countRevivals = async () => (await original.get("log", { command: "revive" })).body.operations.length;
+        const count = await countRevivals();
+        mints.push(original.runOperation("revive", { account: "carl" }));
+        await waitUntil("the sender has polled", async () => (await countRevivals()) > count);
+      };
+      await awaitNextPoll();
+      // The first poll after this interval sends the mints that the pacer holds, and the second proves its end.
+      await sleep(MAX_PACER_INTERVAL_MS);
+      await awaitNextPoll();
+      await awaitNextPoll();
       process.kill(server, "SIGSTOP");
       process.kill(node, "SIGCONT");
-      await waitUntil("the sent ones have applied", () => carl.privateState.balance > 500);
+      await waitUntil("all have applied", () => carl.privateState.balance === 510);
       assert.equal((await runCommand(["backup", original.directory, "-o", `${file}2`, "--no-history"])).exitCode, 0);
     } finally {
       for (const id of [node, server]) process.kill(id, "SIGCONT");
@@ -114,7 +124,8 @@ await test("the console's database in a backup", (context) => runInCity({ initOp
       await waitUntil("none is pending", async () => !(await listResults(city)).includes("PENDING"));
       const results = await listResults(city);
       assert.equal(results.length, 10);
-      assert.equal((await city.get("object", { object: "carl" })).body.balance, 500 + results.filter((result) => result !== "ROLLED_BACK").length);
+      assert.ok(!results.includes("ROLLED_BACK"), `the results are ${results}`);
+      assert.equal((await city.get("object", { object: "carl" })).body.balance, 510);
     });
   });
 }));
