@@ -1,4 +1,6 @@
 // Each role in turn is offered twice its capacity, or more.
+#include <gtest/gtest-spi.h>
+
 #include <ranges>
 
 #include "tests/simulator/open_loop_load.h"
@@ -225,10 +227,11 @@ TEST_P(CapacityTest, FourTimesTheLogsCapacityKeepsFiveSecondsAndTheLeader) {
   EXPECT_EQ(city_.get_authority().get_metadata().last_session, last_session);
 }
 
-// The backlog of the first second takes longer: a known issue of README.md.
+// The backlog of the first second is expected to take longer: a known issue of README.md.
 TEST_P(CapacityTest, FourTimesTheGatewaysCapacitySettlesBelowFiveSeconds) {
   start_fourfold_overload(city_.gateways);
-  std::ignore = load_->run_load(14s, action_interval);
+  const double first_wait_s = load_->run_load(14s, action_interval).longest_wait_s;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(first_wait_s, 5), "first_wait_s");
   EXPECT_LE(load_->run_load(10s, action_interval).longest_wait_s, 5);
 }
 

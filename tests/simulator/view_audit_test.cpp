@@ -68,7 +68,8 @@ TEST(SimulatedViewTest, OnlyAnObjectInAnUnansweredCellStaysInView) {
 }
 
 // The workload teleports and couples across borders, and its sessions move between threads.
-TEST(SimulatedViewTest, WithoutAFaultOnlyLaterFramesAreIncompleteAndOnlyBriefly) {
+// The logins start `login_delay` after the city.
+void check_incomplete_frames(Duration login_delay) {
   for (std::uint64_t seed = 1; seed <= 6; ++seed) {
     const std::size_t shard_count = get_seed_shard_count(seed);
     const CrowdedWorld world(seed, shard_count);
@@ -76,7 +77,8 @@ TEST(SimulatedViewTest, WithoutAFaultOnlyLaterFramesAreIncompleteAndOnlyBriefly)
     SimulatedCity city(seed, world.get_record(),
                        {.node_count = shard_count + 1, .gateway_worker_count = 3});
     // Until shortly after the leaders have linked, every view is rightly marked as incomplete.
-    city.cluster.run_for(1s);
+    const Instant linked_time = city.cluster.get_scheduler().get_time() + 1s;
+    city.cluster.run_for(login_delay);
     const RandomWorkload workload(city, world);
     std::size_t first_frame_count = 0;
     for (const SimulatedCity::Player& player : city.players) {
@@ -87,12 +89,21 @@ TEST(SimulatedViewTest, WithoutAFaultOnlyLaterFramesAreIncompleteAndOnlyBriefly)
         if (!frame.is_view_incomplete) start_times.erase(client.get_character());
         first_frame_count += frame.is_reset ? 1 : 0;
         EXPECT_LE((now - start_time) / 1ms, frame.is_reset ? INT64_MAX : 500) << "seed " << seed;
-        EXPECT_FALSE(frame.is_reset && frame.is_view_incomplete) << "seed " << seed;
+        EXPECT_FALSE(frame.is_reset && frame.is_view_incomplete && now >= linked_time)
+            << "seed " << seed;
       };
     }
     city.cluster.run_for(5s);
     EXPECT_GE(first_frame_count, city.players.size() / 2);
   }
+}
+
+TEST(SimulatedViewTest, WithoutAFaultOnlyLaterFramesAreIncompleteAndOnlyBriefly) {
+  check_incomplete_frames(/*login_delay=*/1s);
+}
+
+TEST(SimulatedViewTest, FirstFramesOfAColdStartAreIncompleteOnlyInItsFirstSecond) {
+  check_incomplete_frames(/*login_delay=*/0s);
 }
 
 // Each gateway has another round trip of 60 to 200 ms to each shard, and to the players.

@@ -255,7 +255,7 @@ TEST(LocalMinimumTest, LeadersLeaveACutLink) {
 
 // The search is random, and succeeds that soon with most seeds.
 TEST(LocalMinimumTest, RepairOftenTakesAtMostTenSeconds) {
-  constexpr int min_success_count = 5;
+  constexpr int min_success_count = 15;
   int success_count = 0;
   for (std::uint64_t seed = 1; seed <= 20 && success_count < min_success_count; ++seed)
     success_count += LocalMinimumCity(seed).count_cut_leader_links_after(10s) == 0 ? 1 : 0;
