@@ -158,7 +158,7 @@ testers' scripts with their copies. It ran none of these tests. It also checked 
 | `two_slow_nodes_exchange_takeovers.js` | Its limit is 5 s again, on an idle machine. | Stricter |
 | The expected failures in `access_test.cpp`, `forced_recovery_test.cpp` and `import_test.cpp` | They also require the warning or the printed surplus, or have moved to a fixture. | Stricter, or as strict |
 | `replaced_nodes_stay_failed.js`, `unpack_packages.sh`, and the six other scripts that moved to `fixed/` | More expectations or variants, or nothing | Stricter, or as strict |
-| `LocalMinimumTest.RepairTakesAtMostTenSeconds`, after 6e488811 | It passed with [about half of all seeds](bugs/several-cut-shard-links.md), and now requires 5 of 20. | According to another model, the former test was wrong, and the new one is as strict for its fix, without which no seed passes. It can hide a drop from a half to a quarter of the seeds. `LeadersLeaveACutLink` still depends on its one seed. |
+| `LocalMinimumTest.RepairTakesAtMostTenSeconds`, after 6e488811 | It passed with [about half of all seeds](bugs/several-cut-shard-links.md), and now requires 5 of 20. | According to another model, the former test was wrong, and the new one is as strict for its fix, without which no seed passes. It hid a drop from a half to a quarter of the seeds, and [now requires 15](#changes-since-bd5bae22). `LeadersLeaveACutLink` still depends on its one seed. |
 | `RandomRecoveryTest`, after 6e488811 | Seed 30 reported as lost a stack that the repair had rightly left merged. An item may now be absent if an equal stack has gained its units. The search for one planted bug starts at seed 98, which finds it. | According to another model, the former oracle was wrong, and the new one is **weaker** than necessary: one gain can excuse several stacks, and so can an unrelated one. The new first seed is justified only by the run time. |
 | `ViewAudit::list_versions`, after 6e488811 | It returns no inverted range, which a planted bug had caused. | As strict, according to another model |
 | `MassLoginTest`, `harness/recovery.js`, other fixtures and test files | Shared setup, new functions and new cases | As strict |
@@ -220,11 +220,11 @@ for the game page's new interface. The verdicts are model-labelled. It built not
 | `paused_shard_recovers_slowly.js` | `AbandonedDialTest` replaced it, and limits no wait. | It was **weaker**. Restored unchanged. |
 | `SessionTest.ResendsLostInputs` | An action that is lost without a notice may take 1.7 s instead of 0.2 s. | **Weaker**, as the cost of [the backoff](send-once.md). New tests require a prompt repetition after a notice or a new leader. |
 | `limits.md` | `RESULT_UNAVAILABLE` behind a stopped district comes after 1 to 2 s instead of 1 s. | **Narrowed.** `promises.md` is unchanged. |
-| `MassLoginTest` | It has 242 players instead of 121, with the same relative tolerance. | Slightly **weaker**. It hides the switches at a gateway with at most 32 logins, which the former test met in a fifth of the random streams. |
-| `SimulatedViewTest.WithoutAFault…` | Its logins start after 1 s. | Slightly **weaker**. It no longer audits first frames at a cold start, which now rightly have the flag. |
+| `MassLoginTest` | It has 242 players instead of 121, with the same relative tolerance. | Restored by c7529faf: it has 121 players again, and also limits each one's connections. |
+| `SimulatedViewTest.WithoutAFault…` | Its logins start after 1 s. | Restored. A second test has the logins of a cold start, whose first frames may have the flag only in the first second. |
 | `MigratingSessionGetsEachEventOnceAndNoGap`, `new_thread_dials_former_replicas.js`, the tests of thread counts, thread areas and writers | Deleted with their mechanisms | Justified. No test now counts a running gateway's links after all replicas have moved. |
 | `GatewayWorkersTest`, `OverloadedFeedTest`, `PeakFailureTest`, `InputScheduleTest`, `FramePlanTest` | They follow the new design, add the kill of a gateway, and excuse no switch between threads. | As strict, or stricter |
-| `GatewayThatAloneIsSlowLosesItsClientsWithinThreeSeconds` | It failed, and its steal now slows every thread instead of the main thread. | Slightly **weaker**. It no longer requires that clients leave when only the main thread is slow. `ClientsLeaveAGatewayWhoseMainThreadHangs` has only a hang. |
+| `GatewayThatAloneIsSlowLosesItsClientsWithinThreeSeconds` | It failed, and its steal now slows every thread instead of the main thread. | Restored by `EvacuationTest`, which also slows only the main thread, and allows 2 s. |
 | `level_test.js` | It presses the kill key again after "Not sent". | Slightly **weaker**. It hides a result that takes over 1.5 s before the kill. |
 | `HandlerWaitTest` | It replaces two scripts, with their workloads and limits. | As strict for the causes. The simulator omits the CPU time, and the command `apply`. |
 | `RandomFaultsSeedTest`, `CapacityTest` | The same seeds run in 30 groups. Over half of 20 actions must be refused, instead of one certain action. | As strict |
@@ -237,7 +237,7 @@ No check was found to be lost between the parts of [the distributed checker](dis
 
 | Subject | Gap |
 |---|---|
-| Final read | One that exceeds 5 s is skipped without a violation or a note, as in 0.6.0. So **this missing evidence passes.** |
+| Final read | Closed by d9e18528. One that exceeded 5 s was skipped without a violation or a note, as in 0.6.0. |
 | Parts | Slightly **weaker** than one process for a hit on a target that was just imported, for the allowance on a level after an import, and for a body in transit at the end |
 | Agreement | The run of 10,000 players had one shard. Several shards were compared with at most 1,000 players. |
 | Sample | It is a random tenth of each cohort on each load machine, so a crowd has a tenth only on average. |
@@ -251,3 +251,34 @@ No check was found to be lost between the parts of [the distributed checker](dis
 |---|---|---|
 | `ReplicaRecoversTheRecordedState` (22cbdc2f) | It ignores user rows that the new leader adds. | Justified. A missing or changed row still fails, but a wrong added row would not. |
 | `roles_test.js` (a51101f7) | Roles are set before the service starts, and the test waits 10 s instead of 7 for a kick that must not happen. | Stricter: it also asserts that the queue has not advanced. |
+
+## Changes since bd5bae22
+
+A model that wrote none of them read the changes to existing tests, oracles, limits, promises, scenarios and the checker from bd5bae22 to 170eaf89.
+The verdicts are model-labelled. It wrote and ran the tests of the rows marked "Restored", which no other model has checked, and which it did not run against a planted bug.
+Of the previous section's weaker rows, `ResendsLostInputs`, the wait in `limits.md` and `level_test.js` are unchanged.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `verify_entry` in the checker | It accepted `OUT_OF_RANGE` for a portal into any copy. | Restored. The shard must have saved that copy's deletion. |
+| `backup_test.js`, the paused console | One applied mint of ten sufficed, and a restore could roll back all. | Restored. It waits out the client's pacer, and requires all ten. |
+| `stalled_console_disk_leaves_request_unanswered.js` | The console logs in before the stall. | Restored as the variant `--first`, whose status is now 503. |
+| `CapacityTest` at four times the gateways' capacity | It ignored the first 14 s, so that known issue had no test. | Restored. Those seconds are an expected failure, at 6.1 to 6.4 s. |
+| `GatewayPlannerTest` | Deleted with its mechanism. No test counted a district's gateways. | Restored for the first table of ranges. Still **weaker** for a load that moves between districts later: `ModelCity` has one district. |
+| `console_refuses_without_leader_link.js` | An operation of a console that reaches only followers must get 503 instead of 200. | **Weaker.** Half of the reported bug is now the expected result, because followers forward no proposals. `console.md` states it. The keys in the log need a commit, but no direct link. |
+| `recovery_keeps_key_of_pending_order.js` | An order during an outage gets 500 instead of 202. | Justified: [202 now means that the log has it](console-in-the-log.md). The results and the balance are unchanged. |
+| `backup_test.js`, a restore to a time | The staff log omits a later operation, instead of showing `ROLLED_BACK`. | Justified: the staff log is part of the cut. The key still applies once. |
+| Six tests of a lost or outdated `console.sqlite` | They require the first result instead of a gap. | Stricter. `health_page_acknowledges_gap.js` keeps the gap of a former release. |
+| `hung_database_read_blocks_backup.js`, `rebuild_sends_erased_arguments_to_webhook.js`, two cases of `EventBudgetTest` | No backup reads `console.sqlite`, only unacknowledged entries are resent, and the sequence limit is deleted. | Justified. `FeedCursorTest` has both cases, and passes the former known defect. |
+| `OverloadedFeedTest` | It adds up to three seeds until it has 72 switches. | As strict for the promises: the same seeds run first. It accepts half the former rate of switches, which only measured its coverage. |
+| `AdviceTest`, `slow_gateway_test`, `MovePacerTest`, `failover.json` | They follow the controller: a hysteresis of 192 m instead of 64 m, and 2 s instead of 3 s. The clients' thresholds are deleted. | Justified, or stricter |
+| The evacuation's threshold in `slow-machines.md` (d73f09f7) | It also needs a jump to 6 times the median delay, and steal alone evacuates nothing. | **Narrowed** after the runs of 10,000 players. Such gateways shed in steps. The tests of 2 s are unchanged. |
+| `overload_with_distant_objects_is_not_shed.js` | `AdmissionTest` replaces this expected failure, with 5 s instead of 10 s. | Stricter for the cause. No test runs that load on the real programs. |
+| `SwitchWithholdsObjectsOfShardThatIsBehind`, `FirstFrameWithAPartOfAShardIsIncomplete` | A client keeps a silent shard's objects, so they check the tick, or an unseen object. | As strict |
+| `ActionBurstTest`, the log's fourfold overload, the final read, `LocalMinimumTest` | 1.5 s instead of 5 s; no expected failure; a missing read fails; 15 of 20 seeds instead of 5, where 19 pass | Stricter |
+| `default_test.js` of the backup (f60541a6) | It restarts the backup before it measures the size. | Slightly **weaker** than its first version. `backup.md` exempts the newest chain from `max_size`, and this test no longer measures a running backup. |
+| `one_shard_10x.toml` | `world_seed` fixes its objects, apart from the NPCs. | Slightly **weaker**: a new seed no longer varies the plaza. The reference counts need that. |
+| `growth_10x.toml`, `WorldDivisionTest`, `leader_work_test.cpp` | Shard 0 has no district from six shards on. | Justified. The scenario keeps its ten districts with an eleventh shard. `leader_work_test.cpp` keeps the former layout. |
+| `flood_drops_victim_events.js`, the tests of trails, steps and partitions, the checker's instance ranges, `promises.md`, `limits.md` | A wait in the setup, new interfaces, and more promises | As strict, or stricter |
+| `dense_mesh_hangs_nodes.js` (e8e1a60d) | It runs with the tests that need an idle machine, after one session timeout at a load of 100 on 32 cores. | The limits are unchanged. It no longer shows a takeover on a starved machine, and that timeout was not traced. |
+| `silent_advised_gateways_prevent_login.js`, `redial_test.js` | The setup reads the advice, or records a fast answer first. A new test has the timeout's floor. | As strict |
