@@ -232,8 +232,8 @@ TEST_F(RestartTest, UpLeavesNoProcessAfterSigintAndContinuesTheSameWorld) {
       city_.players.start_load();
     }
     give_item(std::exchange(holder, recipient), recipient);
-    wait_until("up, its 7 servers and the console run",
-               [&] { return count_cluster_processes() == 9; });
+    wait_until("up, its 7 servers, the console and the backup run",
+               [&] { return count_cluster_processes() == 10; });
 
     ::kill(pid, SIGINT);
     const CommandResult result = city_.commands.wait_for_exit(pid);
