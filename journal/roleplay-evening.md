@@ -35,6 +35,6 @@ The losses are simulated in the bots. No session ends, since all begin together 
 In order of size, the next work is:
 
 1. **The gateways' frames,** with two thirds of the CPU time, as at the festival. Scripts, timers and searches together leave the nodes at 0.4 ms per player-second.
-2. **The gateways' memory,** which had not levelled off when the runs ended. The required 10 minutes with flat memory were not run.
+2. **The gateways' memory,** which had not levelled off when the runs ended. Each worker keeps its own copy of 120 s of events; in a smaller city, the growth ended then. The required 10 minutes with flat memory were not run.
 3. **The tail of `commit` at 3,000,** which is ten times its median. Checkpoints and backups of 3 million dormant items and 3 million records are the untested suspects.
 4. **The apply thread,** which takes as much for 3,000 players as it may for 10,000.

@@ -212,7 +212,7 @@ so that machine or its link is the probable cause.
 
 ## The festival after these changes
 
-8e465851 alternated with 0.6.0 on an idle machine with 32 vCPUs; [the manual](../docs/performance.md#the-festival) has the table. The steady p99 of the worst class was
+8e465851 alternated with 0.6.0 on an idle machine with 32 vCPUs, with seeds 9501 to 9503. The steady p99 of the worst class was
 **151**, 67 and 96 ms, against 69, 70 and 70, so one run failed. The servers took 24% more CPU and 43% more memory, and a killed gateway stalled its players for 183 to 212 ms instead of 265 to 343.
 
 Those runs did not print their classes. A fourth run repeated the failed seed, 9501, and passed with 60 to 65 ms in every class, so **the tail is intermittent, and was not traced.** Three classes have only 200
@@ -276,6 +276,8 @@ In the first run the leadership moved, so two replicas count as leaders.
 - **The network drops packets of those bursts.** During the third run and the start of the fourth, the virtual interfaces of three gateways each dropped 4,500 to 6,100 outgoing packets, and those of two load machines
   2,300 to 3,000. A lost packet at the end of a write waits for a retransmission timer. That fits the stalls of 0.6 to 1.7 s that no server's stage covers, but no stall was matched with a drop.
 - **A class of 600 to 3,000 samples takes its p99 from one such stall.** In the third run, the crowd's classes had 116 to 125 ms.
+- **The clock rate fails after a node's stall of 55 to 150 ms.** [In the simulator](time-dilation.md), a step that is over 50 ms late at the end of an interval suffices, although none is lost. The checker stays as it is,
+  because a player does see that delay. So passing needs partitions to leave the nodes whose CPU time is stolen, as clients leave such gateways.
 - **Steal follows the load.** A gateway with over 30% had under 1% once it was empty, and its clients raised the steal of the others. The controller has since shed such a gateway in steps, which no run has tested.
 - **No lagging run would count yet.** The guess that lag costs the door toggles was wrong: the reference omitted the NPCs, which moved every door, and another seed has 37% fewer toggles in the simulator too.
   With `world_seed`, the last two runs have 93% of the reference's toggles and 91 to 92% of its releases, and 115 to 117% of its purchases. The simulator's bots share exact positions, and a rehearsal's exchange them ten times
@@ -293,3 +295,6 @@ These runs are of `views/late_steps.toml` without its faults, a short festival, 
 
 So the guess that the workers share a CPU was wrong. An untested one is that 20,000 wake-ups per second, one for each input, each wait for an idle vCPU.
 With 0df01238 and 3, 4 and 7 workers per gateway, two runs each had a p99 of 63 and 63, 66 and 63, and 61 and 61 ms. All servers took 2,253 and 2,223, 2,824 and 2,246, and 2,522 and 2,624 µs per player-second.
+
+The whole festival at 48910f0a had a steady p99 of 67, 70 and 65 ms, against 70, 70 and 68 for 0.6.0, and still took 19% more CPU; [the manual](../docs/performance.md#the-festival) has the table.
+Its moves had 63 ms in both releases. The intermittent tail appeared in none of those three runs, and once in the twelve short ones after bd5bae22, together with one `frame_wait` of 36 ms.
