@@ -44,6 +44,14 @@ These are all runs since, on eight CPUs of a 32-vCPU machine. Under that load `l
 | `target_collapse_half` | 9401, 9402 | About 60, 67 | 0, 2 | 1.09, 1.13 | Both **fail** 1 s |
 | `target_collapse_quarter` | 9401, 9403 | 64, 80 | 4, 4 | 2.5, 2.2 | Both **fail** 1 s |
 
+On an otherwise idle machine, b29a7133 passed all three with seeds 9721 to 9723, and so did `login_collapse`. The four ran at the same time, on eight vCPUs each.
+
+| Scenario | Leader changes | Longest stall that the criterion covers, s |
+|---|---|---|
+| `target_collapse` | 0, 0, 0 | 6.1, 4.3, 5.9 |
+| `target_collapse_half` | 0, 1, 0 | 0.11, 0.07, 0.07 |
+| `target_collapse_quarter` | 2, 0, 1 | 0.31, 0.07, 0.26 |
+
 None of the seven runs [removed an object in range](bugs/switch-removes-withheld-objects.md). The last shared its CPUs with a benchmark, and missed 13% of its view updates. The causes of the remaining leader changes were not traced.
 
 One loop remains. The slowest run had 2,137 target requests per second and the fastest 707, because each of the 1,500 waiting actions makes about two attempts per second. Longer holds for old requests were not tried.
