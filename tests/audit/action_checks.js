@@ -1,5 +1,5 @@
 // Compares each saved transaction with what a client sent, and with the game's rules.
-import { listForeignDoors } from "./obstacles.js";
+import { isBodyPathObstructed, listForeignDoors } from "./obstacles.js";
 import {
   describeChanges,
   findTargetRefusal,
@@ -129,7 +129,8 @@ export class ActionChecks {
 
     const refusals = listRefusals(this.replay, actor, action);
     const doors = isRangedAction(action) ? listForeignDoors(this.replay, actor, this.replay.objects.get(action.target)) : [];
-    const unchangedDoors = doors.filter(({ id }) => !(this.#changeTimes.get(id) >= sent?.time - MAX_APPLY_LAG_MS));
+    const hasJustChanged = ({ id }) => this.#changeTimes.get(id) >= sent?.time - MAX_APPLY_LAG_MS;
+    const unchangedDoors = doors.filter((door) => !hasJustChanged(door));
     for (const door of unchangedDoors) {
       const { is_open } = getPublicState(door);
       if (!is_open) refusals.push("RESULT_OBSTRUCTED");
@@ -150,10 +151,14 @@ export class ActionChecks {
     if (operations.length > 1 || hasEvent)
       this.report("P3", `the refused ${description} has effects`);
     if (resultName === "RESULT_OBSTRUCTED") this.count("obstruction");
+    const mayBeClosed = (door, isOwn) => !getPublicState(door).is_open || (!isOwn && hasJustChanged(door));
     const isJustified =
       refusals.includes(resultName) ||
       sent?.targetRefusals.has(resultName) ||
       (resultName === "RESULT_OBSTRUCTED" && unchangedDoors.length < doors.length) ||
+      (resultName === "RESULT_OBSTRUCTED" &&
+        ["mount", "grapple"].includes(action.type) &&
+        isBodyPathObstructed(this.replay, actor, this.replay.objects.get(action.target), mayBeClosed)) ||
       (resultName === "RESULT_RATE_LIMITED" && action.type === "chat") ||
       (resultName === "RESULT_UNAVAILABLE" &&
         this.replay.wallTime - sent?.time > OBJECT_WAIT_TIMEOUT_MS) ||

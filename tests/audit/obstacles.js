@@ -46,3 +46,16 @@ export function isObstructed(replay, actor, target) {
 export function listForeignDoors(replay, actor, target) {
   return listDoorsOnLine(replay, actor, target).filter((door) => !isOwnDoor(replay, door, actor));
 }
+
+// On a level, a mount or a grapple pulls a body, which also touches what is beside the line.
+export function isBodyPathObstructed(replay, actor, target, mayBeClosed) {
+  const margin = 0.15 * QUANTA_PER_METER;
+  const isOnPath = ({ min_x = 0, min_y = 0, max_x = 0, max_y = 0 }) => {
+    const area = { min_x: min_x - margin, min_y: min_y - margin, max_x: max_x + margin, max_y: max_y + margin };
+    const isInside = ({ x, y }) => x >= area.min_x && x < area.max_x && y >= area.min_y && y < area.max_y;
+    return isInside(actor) || isInside(target) || isOnLine(area, actor, target);
+  };
+  if (!target || !replay.definition.levels?.some(({ instance = 0 }) => instance === (actor.instance ?? 0))) return false;
+  if (replay.definition.buildings?.some(({ footprint }) => isOnPath(footprint))) return true;
+  return [...replay.objects.values()].some((object) => object.kind === Kind.KIND_DOOR && isOnPath(getDoorArea(object)) && mayBeClosed(object, isOwnDoor(replay, object, actor)));
+}
